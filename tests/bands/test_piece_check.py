@@ -8,11 +8,12 @@ import numpy as np
 import pytest
 
 from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
-from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, STEP_DTYPE
+from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, PORTION_COUNT, STEP_DTYPE, TRAILING_SHIFT
+from orbitmesh.placement.bands.units import get_unit_mask
 from orbitmesh.runtime.common.deployment import Deployment, create_deployment
 from orbitmesh.runtime.simulator import piece_rules
 from orbitmesh.runtime.simulator.impairments import Impairments
-from orbitmesh.runtime.simulator.piece_bounds import TIME
+from orbitmesh.runtime.simulator.piece_bounds import TIME, create_cost_table
 from orbitmesh.runtime.simulator.piece_check import PhysicsViolationError
 from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.satellite.bands.decode.pass_function import KIND_COUNT, PASS_DTYPE, SCHEDULE_DTYPE
@@ -22,7 +23,7 @@ from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.group_steps import BAND_SETTINGS, view_bytes, view_preview
 from tests.support.mesh_client import create_token_ids, open_stream
-from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster
+from tests.support.mesh_cluster import PAIR_PRICE, RELIABLE_LINKS, STRIP_SHELL, MeshCluster
 
 ERROR_S = 2e-5
 DUPLICATES = Impairments(duplication_probability=1, max_extra_delay_s=0.002)
@@ -209,6 +210,75 @@ def test_input_that_is_used_before_it_arrived_is_caught(tiny_model, impairments)
         run_streams(deployment, impairments=impairments, function=change_arrivals(advance_frames))
 
 
+@pytest.fixture(scope="module")
+def deferring_deployment(tiny_model):
+    """Pairs whose links take 2.9 ms, and so defer units in both steps."""
+    shell = [*STRIP_SHELL, "constellation.raan_spread_deg=0.5", "constellation.phasing=2.56"]
+    overrides = [*BAND_SETTINGS, *shell, *RELIABLE_LINKS, f"service.spare_price={PAIR_PRICE}"]
+    deployment = create_deployment(load_scenario("small", overrides), tiny_model, "mesh")
+    schedule = deployment.context.group_model.get_schedule([0, 3], 0, 0, 0)
+    assert schedule.steps["deferred_share"][[ATTENTION, EXPERTS]].all()
+    return deployment
+
+
+def keep_trailing_columns(steps):
+    steps["unit_masks"][EXPERTS, KEPT] %= 1 << TRAILING_SHIFT
+
+
+def advance_rows(offsets, _record):
+    offsets[0] += 1e-3
+
+
+def delay_rows(record, _burst, call):
+    """The link then sends all pieces right after the KV rows, so the borrowed units delay the next step."""
+    status, word_count = call(), (record["burst_bytes"].item() + TIMES_BYTES) // 8
+    if record["written_count"] > record["sent_count"]:
+        outbox = view_records(record["outbox"].item(), np.dtype((float, word_count)), 4)
+        share = outbox[record["sent_count"].item() % 4]
+        share[-2 * FRAME_COUNT] = share[-FRAME_COUNT - 1]
+    return status
+
+
+DEFERRING_FAULTS = {
+    "deferred experts are too cheap": (scale_field("deferred_share", EXPERTS, 0.1), "a frame is ready"),
+    "deferred groups are too cheap": (scale_field("deferred_share", ATTENTION, 0.9), "KV rows"),
+    "deferred keys and values are late": (scale_field("kv_input_s", ATTENTION, 0.9), "a frame is ready"),
+    "borrowed queries are too cheap": (scale_field("kv_input_s", ATTENTION, 1.1), "too early"),
+    "borrowed experts are too cheap": (scale_field("shares", (EXPERTS, KEPT), 0.95), "a step ends"),
+    "kept trailing columns are free": (change_steps(keep_trailing_columns), "a step ends"),
+}
+
+
+@pytest.mark.parametrize(("fault", "message"), DEFERRING_FAULTS.values(), ids=DEFERRING_FAULTS)
+def test_planted_fault_in_deferred_units_is_caught(deferring_deployment, fault, message):
+    with pytest.raises(PhysicsViolationError, match=message):
+        run_streams(deferring_deployment, function=fault)
+
+
+def test_borrowed_groups_that_attend_before_their_rows_arrive_are_caught(deferring_deployment):
+    def use_rows_early(record, burst, call):
+        return delay_rows(record, burst, lambda: change_arrivals(advance_rows)(record, burst, call))
+
+    run_streams(deferring_deployment, function=delay_rows)
+    with pytest.raises(PhysicsViolationError, match="too early"):
+        run_streams(deferring_deployment, function=use_rows_early)
+
+
+@pytest.mark.parametrize(
+    ("kept_mask", "violation"),
+    [
+        (0b110 | 0b110 << TRAILING_SHIFT, 0),
+        (0b110, piece_rules.DOUBLE_UNITS),
+        (0b1110 | 0b1110 << TRAILING_SHIFT, piece_rules.MISSING_COLUMNS),
+    ],
+)
+def test_join_needs_each_column_range_of_a_unit_once(deployment, kept_mask, violation):
+    checks, cost = np.zeros(1, piece_rules.CHECK_DTYPE), create_cost_table(deployment.context.costs)[2]
+    masks = np.array([0b1 | 0b10 << TRAILING_SHIFT, kept_mask, 0b10000 | 0b100 << TRAILING_SHIFT])
+    piece_rules._check_join(checks[0], cost, masks)
+    assert checks["violation"] == violation
+
+
 def test_overlap_after_a_wrong_preview_is_caught(deployment):
     kernels, negated_previews = StepKernels(deployment.context), -deployment.context.previews
 
@@ -229,7 +299,9 @@ def test_overlap_after_a_wrong_preview_is_caught(deployment):
 
 def test_work_on_a_missing_quarter_is_caught(stand_in):
     def reverse_slices(steps):
-        steps["portions"][EXPERTS, :16] = steps["portions"][EXPERTS, 15::-1].copy()
+        steps["portions"][EXPERTS, :32] = steps["portions"][EXPERTS, 31::-1].copy()
+        portions = steps["portions"][EXPERTS]
+        steps["unit_masks"][EXPERTS] = [get_unit_mask(portions, item) for item in range(PORTION_COUNT)]
 
     deployment = create_deployment(load_scenario("small", BAND_SETTINGS), stand_in, "mesh")
     with pytest.raises(PhysicsViolationError, match=r"quarter-\d, which the satellite does not hold"):

@@ -5,11 +5,10 @@ from random import Random
 import numpy as np
 import pytest
 
-from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT
 from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS, FIRST_HEAD, _create_schedule
-from orbitmesh.placement.bands.units import FIRST_CLASS_MEMBERS, assign_units, list_unit_counts
+from orbitmesh.placement.bands.units import FIRST_CLASS_MEMBERS, assign_units
 from orbitmesh.satellite.bands.decode.pass_memory import StepKernels
-from tests.bands.test_step import MISSING_QUARTERS, list_schedules, run_layer
+from tests.bands.test_step import MISSING_QUARTERS, get_experts_time, list_schedules, list_splits, run_layer
 from tests.support.group_steps import LastPosition, StepGroup, create_band_context, create_member_kernels
 from tests.support.random_models import QWEN_MODELS
 
@@ -17,14 +16,12 @@ SETTINGS = ("cost_model.source=scenario", "board.weight_memory_mb=9000")
 
 
 def draw_schedules(context, quarters, random):
-    size, group_count = len(quarters), context.model.shape.head_group_count
+    size = len(quarters)
     direction = -1 if quarters[FIRST_CLASS_MEMBERS[size]] == 0 else 1
-    portions = [
-        assign_units(size, random.choice(list_unit_counts(size, group_count, False, True))),
-        assign_units(size, random.choice(list_unit_counts(size, EXPERT_SLICE_COUNT, True, True)))[
-            :, ::direction
-        ],
-    ]
+    attention, experts = (
+        assign_units(size, random.choice(splits)) for splits in list_splits(context, size, True)
+    )
+    portions = [attention, experts[:, ::direction]]
     return [
         _create_schedule(schedule.steps[:FIRST_HEAD].copy(), portions, member)
         for member, schedule in enumerate(list_schedules(context, quarters))
@@ -56,10 +53,9 @@ def test_preview_lets_the_experts_start_before_the_whole_input(load_model, name)
     checkpoint = load_model(name)
     context = create_band_context(checkpoint, *SETTINGS)
     kernels, schedules = StepKernels(context), list_schedules(context, [0, 3])
-    step = schedules[0].steps[EXPERTS]
     for seed in range(8):
         last = LastPosition(checkpoint, seed)
         group = StepGroup([kernels] * 2, schedules, last.position, last.state)
         group.run_step(1, ATTENTION, last.rows[0], share_offset_s=0.5)
         end_time = group.run_step(2, EXPERTS, last.rows[0])[0]
-        assert end_time < step["shares"].sum() * (step["input_s"] + step["output_s"])
+        assert end_time < get_experts_time(schedules[0])

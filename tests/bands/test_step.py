@@ -6,7 +6,6 @@ from random import Random
 import numpy as np
 import pytest
 
-from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT
 from orbitmesh.placement.bands.group_model import (
     ATTENTION,
     DELAY_COUNT,
@@ -16,8 +15,15 @@ from orbitmesh.placement.bands.group_model import (
     LAST_HEAD,
     _create_schedule,
 )
-from orbitmesh.placement.bands.units import FIRST_CLASS_MEMBERS, assign_units, list_unit_counts
-from orbitmesh.satellite.bands.decode.pass_memory import StepKernels
+from orbitmesh.placement.bands.step_timing import KEPT, LEADING_FRACTION
+from orbitmesh.placement.bands.units import (
+    FIRST_CLASS_MEMBERS,
+    assign_units,
+    list_deferring_counts,
+    list_expert_counts,
+    list_unit_counts,
+)
+from orbitmesh.satellite.bands.decode.pass_memory import TIMES_BYTES, StepKernels
 from orbitmesh.scenario.costs import PIECE_OVERHEAD_S
 from tests.support.group_steps import LastPosition, StepGroup, create_band_context, create_member_kernels
 
@@ -37,6 +43,25 @@ def member_kernels(context):
 def list_schedules(context, quarters, delay_index=0, position=0):
     get_schedule = context.group_model.get_schedule
     return [get_schedule(quarters, member, delay_index, position) for member in range(len(quarters))]
+
+
+def list_splits(context, size, has_overlap):
+    """Return those of attention and those of the experts."""
+    shape = context.model.shape
+    attention = list_unit_counts(size, shape.head_group_count, False, has_overlap)
+    experts = list_expert_counts(size, shape.top_k, has_overlap)
+    return [splits + (list_deferring_counts(splits) if size == 2 else []) for splits in (attention, experts)]
+
+
+def get_experts_time(schedule):
+    """Return the member's work in that step, without the router and the pieces' overheads."""
+    step = schedule.steps[EXPERTS]
+    omitted_share = (
+        (step["shares"][KEPT] - step["deferred_share"]) * (1 - LEADING_FRACTION)
+        if step["deferred_share"]
+        else 0
+    )
+    return step["shares"].sum() * (step["input_s"] + step["output_s"]) - omitted_share * step["output_s"]
 
 
 def run_layer(group, last, layer):
@@ -83,11 +108,11 @@ def test_every_class_split_gives_the_bits_of_one_board(tiny_model, context, memb
     for has_overlap, quarters in product(
         (True, False), [item for item in MISSING_QUARTERS if len(item) == size]
     ):
-        attention_splits = list_unit_counts(size, context.model.shape.head_group_count, False, has_overlap)
-        expert_splits = list_unit_counts(size, EXPERT_SLICE_COUNT, True, has_overlap)
-        assert len(attention_splits) >= len(expert_splits) > 1
+        attention_splits, expert_splits = list_splits(context, size, has_overlap)
+        assert min(len(attention_splits), len(expert_splits)) > 1
         direction = -1 if quarters[FIRST_CLASS_MEMBERS[size]] == 0 else 1
-        for index, counts in enumerate(attention_splits):
+        for index in range(max(len(attention_splits), len(expert_splits))):
+            counts = attention_splits[index % len(attention_splits)]
             expert_counts = expert_splits[index % len(expert_splits)]
             portions = [assign_units(size, counts), assign_units(size, expert_counts)[:, ::direction]]
             schedules = [
@@ -136,9 +161,8 @@ def test_wrong_preview_costs_the_overlap_and_changes_no_bit(tiny_model, context)
         group.run_step(1, ATTENTION, last.rows[0], share_offset_s=0.5)
         results.append((group.run_step(2, EXPERTS, last.rows[0])[0], group.get_state()))
     (right_time, right_state), (wrong_time, wrong_state) = results
-    step = group.schedules[0].steps[EXPERTS]
     assert wrong_state == right_state
-    assert right_time < step["shares"].sum() * (step["input_s"] + step["output_s"]) < wrong_time
+    assert right_time < get_experts_time(group.schedules[0]) < wrong_time
 
 
 def test_share_with_other_piece_sizes_counts_as_one_piece(tiny_model, context):
@@ -152,8 +176,28 @@ def test_share_with_other_piece_sizes_counts_as_one_piece(tiny_model, context):
         group = StepGroup([kernels] * 2, schedules, last.position, last.state)
         group.run_step(1, ATTENTION, last.rows[0], share_offset_s=0.5)
         end_times.append(group.run_step(2, EXPERTS, last.rows[0])[0])
-    step = schedules[0].steps[EXPERTS]
-    assert end_times[0] < step["shares"].sum() * (step["input_s"] + step["output_s"]) < end_times[1]
+    assert end_times[0] < get_experts_time(schedules[0]) < end_times[1]
+
+
+def test_borrowed_groups_attend_with_the_keys_and_values_of_the_share(tiny_model, context):
+    """The host's projection also yields them, but the board is charged only for the queries."""
+    last, kernels = LastPosition(tiny_model, 1), StepKernels(context)
+    portions = [assign_units(2, (7, 1, 1, 7))]
+    schedules = [
+        _create_schedule(schedule.steps[:FIRST_HEAD].copy(), portions, member)
+        for member, schedule in enumerate(list_schedules(context, [0, 3]))
+    ]
+    states = []
+    for factor in (1, 2):
+        group = StepGroup([kernels] * 2, schedules, last.position, last.state)
+        end_time = max(group.start_step(3, ATTENTION, last.rows[1]))
+        share = bytearray(group.memories[1].take_unsent_shares()[0][1])
+        row = np.frombuffer(share, np.float32)[-last.rows[0][0].size :].reshape(-1, 16)
+        row[:, 8] *= factor
+        group.memories[0].call_function(bytes(share) + bytes(TIMES_BYTES), end_time, 4)
+        states.append(np.frombuffer(group.memories[0].get_state(), np.int64))
+    changed_columns = np.flatnonzero(states[0] != states[1])
+    assert changed_columns.size and changed_columns.max() < LEADING_FRACTION * len(states[0])
 
 
 def test_share_with_more_pieces_than_the_own_is_charged_their_overheads(tiny_model):

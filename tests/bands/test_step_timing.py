@@ -53,6 +53,18 @@ def test_each_sent_piece_after_the_first_costs_the_overhead():
     assert end_time == ready_times[1, -1]
 
 
+@pytest.mark.parametrize(("kv_input_s", "row_s", "early_s"), [(0, 0, 6), (8, 8, 10)])
+def test_deferred_units_follow_the_leading_pieces(kv_input_s, row_s, early_s):
+    """Of eight units, three are shared, one is deferred and one is borrowed."""
+    costs = {"input_s": 16, "kv_input_s": kv_input_s, "row_s": row_s, "output_s": 32}
+    end_time, ready_times = run_schedule(
+        [0] * 4, shares=(3 / 8, 0, 2 / 8), deferred_share=1 / 8, fractions=(0, 0.5, 0.25, 0.25), **costs
+    )
+    expected_times = np.cumsum([early_s + 6, 2 + 4 + PIECE_OVERHEAD_S, 4 + PIECE_OVERHEAD_S])
+    assert ready_times[0, [0, -3, -2, -1]] == approximate([early_s, *expected_times])
+    assert end_time == approximate(expected_times[-1] + 2 + 4 + PIECE_OVERHEAD_S)
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_step_ends_when_a_board_that_is_never_idle_with_work_would(seed):
     """Each piece's overhead and projections are one job, which is released at the piece's arrival."""

@@ -234,14 +234,29 @@ def attend_groups(
     page_table is 0 if rows has the whole context. Otherwise it is the address of an int64 for each page: the
     address of the array from which that page is read, which is rows unless the page is shared.
     """
-    model = parameters[0]
-    head_size, query_width = model.head_size, model.query_size // model.group_count
-    group_width = query_width + 2 * head_size
-    column_count, score_shape = count_projected_columns(model), (position + 1, LANE_COUNT)
+    column_count = count_projected_columns(parameters[0])
     projected = view_memory(allocate_stack(4 * column_count), column_count, np.float32)
     project_groups(
         parameters, frequencies, block, state_row, position, rows, first_group, end_group, projected
     )
+    attend_queries(parameters, projected, position, rows, first_group, end_group, attended, page_table)
+
+
+@compile_kernel
+def attend_queries(
+    parameters: Parameters,
+    projected: FloatArray,
+    position: int,
+    rows: FloatArray,
+    first_group: int,
+    end_group: int,
+    attended: FloatArray,
+    page_table: int,
+) -> None:
+    """The second part of attend_groups. It reads only the queries in projected, and all else from rows."""
+    model, score_shape = parameters[0], (position + 1, LANE_COUNT)
+    head_size, query_width = model.head_size, model.query_size // model.group_count
+    group_width = query_width + 2 * head_size
     head = view_memory(allocate_stack(4 * head_size * LANE_COUNT), (head_size, LANE_COUNT), np.float32)
     head[:] = 0
     if position < MAX_STACK_SCORE_COUNT:

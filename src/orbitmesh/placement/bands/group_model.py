@@ -8,23 +8,24 @@ from numpy.typing import NDArray
 
 from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
 from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.placement.bands.layer_search import LayerSearch, get_fractions
 from orbitmesh.placement.bands.step_timing import (
     COPY_COUNT,
+    DEFERRED,
     FOR_HUB,
-    PIECE_COUNT,
     PORTION_COUNT,
     SHARED,
     STEP_DTYPE,
     Steps,
-    optimize_layer,
 )
 from orbitmesh.placement.bands.units import (
     FIRST_CLASS_MEMBERS,
     SKIPPED,
     UnitCounts,
     assign_units,
+    count_expert_units,
+    get_shares,
     get_unit_mask,
-    list_unit_counts,
 )
 from orbitmesh.placement.step_times import LONG_CONTEXT_LENGTH, TYPICAL_CONTEXT_LENGTH
 from orbitmesh.scenario.costs import CostModel
@@ -39,8 +40,6 @@ MAX_CONTEXT_COUNT = 16
 """Schedules and times cover contexts of up to 7,680 tokens, which exceeds what two rings of `lumara` hold."""
 DETOUR_FACTOR = 2.0
 """How much longer a layer takes when a pair exchanges over the next ring."""
-_GROWTH_FACTORS = (2.0, 1.0, 1.15, 1.3, 1.6, 2.5, 4.0)
-"""The candidates for the size of a piece relative to the one before it."""
 
 
 class Transfer(NamedTuple):
@@ -131,33 +130,14 @@ class GroupModel:
         return float(layer_s) * (1.0 if delay_s < np.inf else DETOUR_FACTOR)
 
     def _optimize_size(self, size: int, has_schedules: bool) -> None:
-        has_overlap = self._service.overlap
-        candidates = (
-            list_unit_counts(size, self._costs.shape.head_group_count, False, has_overlap),
-            list_unit_counts(size, EXPERT_SLICE_COUNT, True, has_overlap),
-        )
-        shares = tuple(
-            np.array([_get_shares(assign_units(size, counts)) for counts in options])
-            for options in candidates
-        )
-        piece_counts = sorted({self._service.piece_count, (self._service.piece_count + 1) // 2})
-        fractions = np.array([_get_fractions(n, factor) for n in piece_counts for factor in _GROWTH_FACTORS])
-        solutions = np.zeros((DELAY_COUNT, self._context_count, 2, 2), np.int64)
+        search = LayerSearch(size, self._costs.shape, self._service)
         piece_s = self._costs.get_transmission_time(self._costs.state_bytes / 2)
         for delay_index, context_index in np.ndindex(DELAY_COUNT, self._context_count):
             steps = self._create_steps(size)
-            layer_steps = steps[:, :FIRST_HEAD].copy()
-            # A descent from the first candidates often ends in a local minimum, unlike one from a neighbor.
-            start = solutions[max(delay_index - (not context_index), 0), max(context_index - 1, 0)]
-            time_s, choices = optimize_layer(
-                layer_steps,
-                shares,
-                fractions,
-                context_index * self.context_step,
-                self.delays.item(delay_index) + piece_s,
-                start,
+            position, delay_s = context_index * self.context_step, self.delays.item(delay_index) + piece_s
+            time_s, (attention, experts), layer_steps = search.find_solution(
+                steps[:, :FIRST_HEAD], (delay_index, context_index), position, delay_s
             )
-            solutions[delay_index, context_index] = choices
             link_s = (
                 self._costs.get_transmission_time(_count_link_bytes(layer_steps)) if has_schedules else 0.0
             )
@@ -166,9 +146,6 @@ class GroupModel:
             self.layer_times[size - 2, delay_index, context_index] = max(time_s, link_s)
             steps[:, :FIRST_HEAD] = layer_steps
             for is_reversed in (False, True) if has_schedules else ():
-                attention, experts = (
-                    options[index] for options, index in zip(candidates, choices[0], strict=True)
-                )
                 portions = [
                     assign_units(size, attention),
                     assign_units(size, experts)[:, :: -1 if is_reversed else 1],
@@ -184,15 +161,17 @@ class GroupModel:
         steps = np.zeros((size, 4), STEP_DTYPE)
         attention, experts, head = steps[:, ATTENTION], steps[:, EXPERTS], steps[:, FIRST_HEAD:]
         attention["input_s"] = costs.get_duration(costs.get_projection_work("query", "key", "value"))
+        attention["kv_input_s"] = costs.get_duration(costs.get_projection_work("key", "value"))
         attention["output_s"] = costs.get_duration(costs.get_projection_work("output"))
         attention["row_s"] = costs.get_duration(costs.get_attention_core_work(1))
         experts_s = costs.shape.top_k * costs.get_duration(costs.get_expert_work(1))
         experts["input_s"], experts["output_s"] = experts_s * 2 / 3, experts_s / 3
+        experts["slice_unit_count"] = count_expert_units(costs.shape.top_k) // EXPERT_SLICE_COUNT
         experts["router_s"] = costs.get_duration(costs.get_router_work(1))
         attention["router_s"] = costs.get_duration(costs.get_preview_work())
         attention["row_bytes"], attention["preview_bytes"] = costs.kv_row_bytes, 4 * costs.shape.expert_count
         steps[:, :FIRST_HEAD]["state_bytes"] = costs.state_bytes
-        head["input_s"], head["fractions"] = costs.get_duration(costs.get_head_work()), _get_fractions(1, 1.0)
+        head["input_s"], head["fractions"] = costs.get_duration(costs.get_head_work()), get_fractions([1.0])
         return steps
 
 
@@ -200,20 +179,8 @@ def _count_link_bytes(layer_steps: Steps) -> float:
     """Return the most bytes that a member sends over one link in a layer. layer_steps is [member, kind]."""
     shares = layer_steps["shares"][..., [SHARED, FOR_HUB]]
     state_bytes = (shares > 0).sum(axis=-1) * layer_steps["state_bytes"]
-    row_bytes = shares.sum(axis=-1) * layer_steps["row_bytes"]
+    row_bytes = (shares.sum(axis=-1) + layer_steps["deferred_share"]) * layer_steps["row_bytes"]
     return COPY_COUNT * float((state_bytes + row_bytes).sum(axis=-1).max())
-
-
-def _get_shares(portions: NDArray[np.int8]) -> FloatArray:
-    """Return the share of the units in each portion, for the last axis of portions."""
-    shares: FloatArray = (portions[..., None] == np.arange(PORTION_COUNT)).mean(axis=-2)
-    return shares
-
-
-def _get_fractions(piece_count: int, growth_factor: float) -> FloatArray:
-    sizes = np.pad(growth_factor ** np.arange(piece_count), (PIECE_COUNT - piece_count, 0))
-    fractions: FloatArray = sizes / sizes.sum()
-    return fractions
 
 
 def _assign_head_shards(size: int, first_shard: int, end_shard: int) -> NDArray[np.int8]:
@@ -233,7 +200,11 @@ def _create_schedule(steps: Steps, portions: list[NDArray[np.int8]], member: int
     schedule = MemberSchedule(steps, [], [])
     for kind, group_portions in enumerate(portions):
         steps["portions"][kind, : group_portions.shape[1]] = group_portions[member]
-        steps["shares"][kind] = _get_shares(group_portions[member])
+        own_shares = get_shares(group_portions[member])
+        steps["shares"][kind], steps["deferred_share"][kind] = own_shares[:DEFERRED], own_shares[DEFERRED]
+        steps["unit_masks"][kind] = [
+            get_unit_mask(group_portions[member], item) for item in range(PORTION_COUNT)
+        ]
         shares = _list_shares(group_portions)
         schedule.transfers.append([transfer for sender, transfer, _ in shares if sender == member])
         schedule.expected_masks.append([mask for _, transfer, mask in shares if transfer.receiver == member])

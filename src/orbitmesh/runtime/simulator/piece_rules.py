@@ -10,16 +10,19 @@ import numpy as np
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.kernels.arithmetic import FixedArray, compile_inline
 from orbitmesh.orbit.geometry import FloatArray
-from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, PORTION_COUNT, SHARED
+from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, LEADING_FRACTION, PORTION_COUNT, SHARED
 from orbitmesh.pointers import call_function, get_data_address, view_memory
 from orbitmesh.protocol.step_loan import OUTBOX_SIZE
 from orbitmesh.runtime.simulator.piece_bounds import (
     COST_DTYPE,
     TIME,
     TOLERANCE,
-    get_input_end_time,
+    get_borrowed_end_time,
+    get_core_end_time,
+    get_output_time,
     get_relay_time,
     get_unit_share,
+    split_unit_mask,
     write_arrival,
     write_burst_arrivals,
 )
@@ -56,6 +59,7 @@ VIOLATIONS: Final = (
     "a burst has a share that no step computed",
     "a burst is charged {amount} bytes less than its share has",
     "a join adds some units twice",
+    "a join has only one column range of some units",
 )
 (
     NOT_HELD,
@@ -71,6 +75,7 @@ VIOLATIONS: Final = (
     UNKNOWN_SHARE,
     SMALL_BURST,
     DOUBLE_UNITS,
+    MISSING_COLUMNS,
 ) = range(1, len(VIOLATIONS))
 ENTRY_COUNT: Final = 64
 """The size of each table of one satellite, which keeps fewer shares than this."""
@@ -150,7 +155,8 @@ def _view_frames(slot: FixedArray) -> FloatArray:
 def _record_share(check: Any, cost: Any, slot: FixedArray) -> None:
     """Check the sizes of the slot's frames, and keep them."""
     frames, key = _view_frames(slot), _hash_header(slot)
-    row_bytes = cost.row_bytes * get_unit_share(cost, slot[UNIT_MASK])
+    leading_mask, trailing_mask = split_unit_mask(cost, slot[UNIT_MASK])
+    row_bytes = cost.row_bytes * get_unit_share(cost, leading_mask | trailing_mask)
     if max(frames[1, 0], 0.0) < row_bytes + cost.preview_bytes - TOLERANCE:
         _report_violation(check, SMALL_ROWS, frames[1, 0])
     sum_bytes = 0.0
@@ -250,35 +256,59 @@ def _is_preview_right(record: Any) -> bool:
 
 
 @compile_cached
-def _check_start(check: Any, record: Any, position: int, arrivals: FloatArray, now: float) -> None:
+def _check_join(check: Any, cost: Any, unit_masks: FixedArray) -> None:
+    leading_total = trailing_total = 0
+    for unit_mask in unit_masks:
+        leading_mask, trailing_mask = split_unit_mask(cost, unit_mask)
+        if leading_mask & leading_total or trailing_mask & trailing_total:
+            _report_violation(check, DOUBLE_UNITS, 0.0)
+        leading_total, trailing_total = leading_total | leading_mask, trailing_total | trailing_mask
+    if leading_total != trailing_total:
+        _report_violation(check, MISSING_COLUMNS, 0.0)
+
+
+@compile_cached
+def _check_start(
+    check: Any, record: Any, position: int, arrivals: FloatArray, borrowed_end_time: float, now: float
+) -> None:
     """Accumulate the step's work in the order of its results, each of which needs all the work before it."""
     cost, slots = view_memory(check.costs, record.step + 1, COST_DTYPE)[record.step], view_slots(record)
     if not check.is_held:
         _report_violation(check, NOT_HELD, 0.0)
     _check_time(check, EARLY_START, now, check.work_end_time)
     # Only the wake-up for a burst may time work from the arrival of an earlier frame.
-    start_time = check.work_end_time if check.burst_time == now else now
+    start_time = max(check.work_end_time if check.burst_time == now else now, borrowed_end_time)
     if cost.is_experts and not _is_preview_right(record):
         for index in range(len(arrivals)):
             start_time = max(start_time, arrivals[index, TIME])
-    unit_masks = view_memory(check.unit_masks, record.step + 1, np.int64)
-    input_s, later_s, overhead_s = 0.0, cost.router_s, 0.0
+    # The units whose keys and values, and whose other input projections and core, the results so far need.
+    kv_mask = core_mask = 0
+    output_s = overhead_s = 0.0
     for portion in range(PORTION_COUNT):
-        share, frames = get_unit_share(cost, slots[portion, UNIT_MASK]), _view_frames(slots[portion])
-        unit_masks[record.step] |= slots[portion, UNIT_MASK]
-        input_s += share * cost.input_s
-        later_s += share * (cost.preview_s + cost.row_s * (position + 1))
-        input_end_time = get_input_end_time(arrivals, start_time, input_s)
+        leading_mask, trailing_mask = split_unit_mask(cost, slots[portion, UNIT_MASK])
+        # A share has the KV rows of the units whose trailing columns it has. _check_join finds all of them.
+        kv_mask, core_mask = kv_mask | trailing_mask, core_mask | leading_mask
         if portion == KEPT:
-            _check_time(check, EARLY_END, record.free_time, input_end_time + later_s + share * cost.output_s)
-        elif share:
+            core_mask |= trailing_mask
+            output_s += get_output_time(cost, leading_mask, trailing_mask, 0.0, 1.0)
+            output_s += PIECE_OVERHEAD_S if leading_mask != trailing_mask else 0.0
+            end_time = get_core_end_time(cost, kv_mask, core_mask, position, arrivals, start_time)
+            _check_time(check, EARLY_END, record.free_time, end_time + output_s)
+        elif slots[portion, UNIT_MASK]:
             _record_share(check, cost, slots[portion])
+            frames, fraction = _view_frames(slots[portion]), 0.0
+            end_time = get_core_end_time(cost, kv_mask, core_mask, position, arrivals, start_time)
             for frame in range(FRAME_COUNT):
+                if frame and frames[1, frame] >= 0:
+                    previous, fraction = fraction, fraction + frames[1, frame] / cost.state_bytes
+                    output_s += get_output_time(cost, leading_mask, trailing_mask, previous, fraction)
+                    output_s, overhead_s = output_s + overhead_s, PIECE_OVERHEAD_S
+                if fraction > LEADING_FRACTION + TOLERANCE and trailing_mask & ~core_mask:
+                    core_mask |= trailing_mask
+                    end_time = get_core_end_time(cost, kv_mask, core_mask, position, arrivals, start_time)
                 if frames[1, frame] >= 0:
-                    if frame:
-                        later_s += share * cost.output_s * frames[1, frame] / cost.state_bytes + overhead_s
-                        overhead_s = PIECE_OVERHEAD_S
-                    _check_time(check, EARLY_FRAME, frames[0, frame], input_end_time + later_s)
+                    _check_time(check, EARLY_FRAME, frames[0, frame], end_time + output_s)
+    view_memory(check.unit_masks, record.step + 1, np.int64)[record.step] |= core_mask
     check.work_end_time, check.step_count = record.free_time, check.step_count + 1
     check.first_unchecked_step = min(check.first_unchecked_step, record.step)
     check.end_unchecked_step = max(check.end_unchecked_step, record.step + 1)
@@ -302,11 +332,11 @@ def advance_checked_pass(address: int, burst: int, now: float) -> int:
     record = view_pass(address)
     check, slots, inbox = _view_check(record.wrapper_data), view_slots(record), view_inbox(record)
     step, was_started, written_count = record.step, record.is_step_started, record.written_count
-    received_flags, unit_mask = record.received_flags, 0
+    received_flags, unit_masks = record.received_flags, np.zeros(PORTION_COUNT + INBOX_SIZE, np.int64)
     arrivals = np.empty((INBOX_SIZE * FRAME_COUNT, 3))
     own_times = _view_frames(slots[SHARED])[0].copy()
     for portion in range(PORTION_COUNT):
-        unit_mask |= slots[portion, UNIT_MASK]
+        unit_masks[portion] = slots[portion, UNIT_MASK]
     status = call_function(check.function, address, burst, now)
 
     outbox, end_count = view_outbox(record), record.written_count
@@ -323,19 +353,23 @@ def advance_checked_pass(address: int, burst: int, now: float) -> int:
     if is_joined:
         _check_time(check, EARLY_JOIN, now, check.work_end_time)
         for index in range(share_count):
-            if unit_mask & inbox[index, UNIT_MASK]:
-                _report_violation(check, DOUBLE_UNITS, 0.0)
-            unit_mask |= inbox[index, UNIT_MASK]
+            unit_masks[PORTION_COUNT + index] = inbox[index, UNIT_MASK]
             # No step uses a stage's last shares. They must not displace those of a suspended pass.
             entry = _find_key(check.delivery_keys, _hash_header(inbox[index]))
             if entry >= 0 and check.copy_counts[entry] == 1:
                 check.delivery_numbers[entry] = 1
+        _check_join(check, view_memory(check.costs, step + 1, COST_DTYPE)[step], unit_masks)
     if record.is_step_started and (is_joined or not was_started):
         write_arrival(arrivals[0], now, 1.0, 0.0)  # The input of a pass's first step.
-        count = 0
+        count, position, end_time = 0, slots[STATE_SLOT, POSITION], -np.inf
+        cost = view_memory(check.costs, record.step, COST_DTYPE)[record.step - 1]
         for index in range(share_count):
+            first = count
             count += _copy_arrivals(check, inbox[index], now, np.bool_(True), arrivals[count:])
-        _check_start(check, record, slots[STATE_SLOT, POSITION], arrivals[: max(count, 1)], now)
+            end_time = max(
+                end_time, get_borrowed_end_time(cost, inbox[index, UNIT_MASK], position, arrivals[first])
+            )
+        _check_start(check, record, position, arrivals[: max(count, 1)], end_time, now)
     for number in range(written_count, end_count):
         _check_sent_share(check, outbox[number % OUTBOX_SIZE], record.metadata_bytes)
     return status

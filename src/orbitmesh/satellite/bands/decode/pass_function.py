@@ -12,10 +12,11 @@ from orbitmesh.model.kernels.arithmetic import Block, FixedArray, FloatArray, co
 from orbitmesh.model.kernels.operations import PARAMETER_DTYPE
 from orbitmesh.model.kernels.simd import view_as_readonly
 from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
-from orbitmesh.placement.bands.step_timing import FRAME_COUNT, STEP_DTYPE
+from orbitmesh.placement.bands.step_timing import FRAME_COUNT, STEP_DTYPE, get_borrowed_time
 from orbitmesh.pointers import prefetch_line, prefetch_range, view_memory
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_FIELDS, OUTBOX_SIZE, REJECT, STOP
 from orbitmesh.satellite.bands.decode.step import (
+    POSITION,
     RELAY_SLOT,
     RUN_ID,
     SLOT_COUNT,
@@ -24,8 +25,8 @@ from orbitmesh.satellite.bands.decode.step import (
     UNIT_MASK,
     join_step,
     relay_share,
-    run_step,
 )
+from orbitmesh.satellite.bands.decode.step_compute import compute_borrowed_groups, run_step
 
 INBOX_SIZE: Final = 4
 """The hub of three members gets two shares from each end."""
@@ -129,6 +130,21 @@ def _view_rows(record: Any) -> FloatArray:
 
 
 @compile_inline
+def _view_offsets(record: Any) -> FixedArray:
+    count = record.layer_count * (2 + view_model(record).expert_count) + 3
+    offsets: FixedArray = view_memory(record.offsets, count, np.int64)
+    return offsets
+
+
+@compile_inline
+def _view_previews(record: Any) -> FloatArray:
+    model = view_model(record)
+    shape = (record.layer_count, model.hidden_size + model.query_size, model.expert_count)
+    previews: FloatArray = view_memory(record.previews, shape, np.float32)
+    return previews
+
+
+@compile_inline
 def _get_kind(record: Any) -> int:
     if record.step > 2 * record.layer_count:
         return int(record.head_kind)
@@ -175,13 +191,12 @@ def _start_step(record: Any, schedule: Any, weights: Block, now: float) -> bool:
     if record.last_share_time < now:
         # Only the arrival of the last share may start work in the past, on the pieces that came before it.
         record.free_time = max(record.free_time, now)
-    preview_shape = (record.layer_count, model.hidden_size + model.query_size, model.expert_count)
     end_time = run_step(
         view_memory(record.parameters, 1, PARAMETER_DTYPE),
         view_memory(record.frequencies, model.head_size // 2, np.float32),
         weights,
-        view_memory(record.offsets, record.layer_count * (2 + model.expert_count) + 3, np.int64),
-        view_memory(record.previews, preview_shape, np.float32),
+        _view_offsets(record),
+        _view_previews(record),
         view_memory(schedule.steps, KIND_COUNT, STEP_DTYPE),
         slots,
         _view_rows(record),
@@ -201,6 +216,30 @@ def _start_step(record: Any, schedule: Any, weights: Block, now: float) -> bool:
         if portion >= 0 and not schedule.transfers[kind, transfer, 2]:
             _post_share(record, slots[portion], side)
     return True
+
+
+@compile_inline
+def _join_step(record: Any, schedule: Any, weights: Block, shares: FixedArray) -> None:
+    parameters, slots, kind = (
+        view_memory(record.parameters, 1, PARAMETER_DTYPE),
+        view_slots(record),
+        _get_kind(record),
+    )
+    step, layer = view_memory(schedule.steps, KIND_COUNT, STEP_DTYPE)[kind], (record.step - 1) // 2
+    borrowed_s = get_borrowed_time(step, slots[STATE_SLOT, POSITION])
+    if borrowed_s:
+        compute_borrowed_groups(
+            parameters,
+            view_memory(record.frequencies, parameters[0].head_size // 2, np.float32),
+            weights[_view_offsets(record)[1 + layer * (2 + parameters[0].expert_count)] :],
+            _view_previews(record)[layer],
+            step,
+            slots,
+            _view_rows(record),
+            _get_layer_address(record, 1),
+            shares[0],
+        )
+    join_step(parameters, slots, _view_rows(record), kind, shares, borrowed_s)
 
 
 @compile_inline
@@ -229,8 +268,7 @@ def _advance_pass(record: Any, weights: Block, burst: int, now: float) -> int:
         record.wake_time, record.deadline = record.free_time, np.inf
         if now < record.free_time or record.step >= record.stop_step:
             return CONTINUE
-        parameters = view_memory(record.parameters, 1, PARAMETER_DTYPE)
-        join_step(parameters, view_slots(record), _view_rows(record), kind, view_inbox(record)[:share_count])
+        _join_step(record, schedule, weights, view_inbox(record)[:share_count])
         record.step, record.is_step_started, record.wake_time = record.step + 1, 0, np.inf
     return (
         CONTINUE if record.step < record.stop_step and _start_step(record, schedule, weights, now) else STOP
@@ -241,9 +279,7 @@ def _advance_pass(record: Any, weights: Block, burst: int, now: float) -> int:
 def _advance_typed_pass(address: int, burst: int, now: float, dtype: Any) -> int:
     record = view_pass(address)
     _prefetch_pass(record)
-    block_count = record.layer_count * (2 + view_model(record).expert_count) + 2
-    weight_count = view_memory(record.offsets, block_count + 1, np.int64)[block_count]
-    weights = view_as_readonly(view_memory(record.weights, weight_count, dtype))
+    weights = view_as_readonly(view_memory(record.weights, _view_offsets(record)[-1], dtype))
     return _advance_pass(record, weights, burst, now)
 
 
