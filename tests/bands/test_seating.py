@@ -71,6 +71,15 @@ def test_stream_that_fits_nowhere_blocks_no_other(tiny_model):
     assert list(driver.place_streams(streams)) == [1]
 
 
+def test_third_member_needs_room_for_both_new_streams_of_its_lane(tiny_model):
+    driver = SchedulerDriver(tiny_model, "board.kv_memory_mb=16", "service.context_limit=256")
+    budget = RowBudget(driver.cluster.context, driver.cluster.get_current_plan()[0], 2)
+    held, first, second = (create_requirements(key, context_length=160) for key in range(3))
+    budget.set_holders(held, {0})
+    assert budget.find_room(first).all() and budget.find_room(held, second).all()
+    assert budget.find_room(first, second).tolist() == [False, True]
+
+
 def test_resumes_are_seated_in_turn_and_before_new_prompts(tiny_model):
     driver = SchedulerDriver(tiny_model, "constellation.plane_count=20", "constellation.raan_spread_deg=100")
     resumes = [create_requirements(key, is_resume=True) for key in range(24)]

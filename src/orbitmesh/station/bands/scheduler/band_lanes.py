@@ -192,14 +192,16 @@ class BandLanes:
     def _find_rows(self, lane: ScheduledLane) -> np.ndarray:
         """Return whether each member could compute the lane's passes now, [ring, column]."""
         has_rows: np.ndarray = self._view.get_usable()[self._members]
-        indexes = self._flat_indexes
+        indexes, waiting = self._flat_indexes, []
         for stream in lane.streams:
             if stream.lane is lane and (holders := stream.requirements.ready_holders) is not None:
                 is_ready = np.zeros(has_rows.shape, bool)
                 is_ready.put([indexes[key] for key in holders if key in indexes], True)
                 has_rows &= is_ready
             else:
-                has_rows &= self._budget.find_room(stream.requirements)[self._members]
+                waiting.append(stream.requirements)
+        if waiting:
+            has_rows &= self._budget.find_room(*waiting)[self._members]
         for stream in lane.streams:
             if stream.copy_times is not None:
                 self._prefer_holders(lane, has_rows, stream.copy_times[self._members] <= HIDDEN_COPY_S)

@@ -62,8 +62,7 @@ class RowBudget:
 
     def count_fitting_layers(self, requirements: StreamRequirements) -> IntArray:
         """Return how many more of the stream's layers fit each satellite. A holder has room for any."""
-        shared_counts = self._segments.count_rows(requirements.segment_digests)
-        counts: IntArray = self._free_rows // np.maximum(requirements.reserved_count - shared_counts, 1)
+        counts: IntArray = self._free_rows // self._count_new_rows(requirements)
         counts[list(self._reservations[requirements.key].holders)] = np.iinfo(counts.dtype).max
         counts[list(requirements.full_satellites)] = 0
         return counts
@@ -72,9 +71,16 @@ class RowBudget:
         """Return how many more positions fit each satellite, in all layers of its ring."""
         return self._free_rows / self._layer_count
 
-    def find_room(self, requirements: StreamRequirements) -> np.ndarray:
-        """Return whether each satellite can be a member for the stream."""
-        return self.count_fitting_layers(requirements) >= self._layer_count
+    def find_room(self, *streams: StreamRequirements) -> np.ndarray:
+        """Return whether each satellite can be a member for all the streams together."""
+        total_counts, is_full = np.zeros_like(self._free_rows), np.zeros(len(self._free_rows), bool)
+        for requirements in streams:
+            counts = self._count_new_rows(requirements)
+            counts[list(self._reservations[requirements.key].holders)] = 0
+            total_counts += self._layer_count * counts
+            is_full[list(requirements.full_satellites)] = True
+        has_room: np.ndarray = (total_counts <= np.maximum(self._free_rows, 0)) & ~is_full
+        return has_room
 
     def can_mirror(self, requirements: StreamRequirements, satellite: int) -> bool:
         if satellite in self._reservations[requirements.key].holders:
@@ -133,6 +139,12 @@ class RowBudget:
         if now != self._time:
             self._time = now
             self._free_released_rows()
+
+    def _count_new_rows(self, requirements: StreamRequirements) -> IntArray:
+        """Return the rows that each satellite would add for one of the stream's layers, at least 1."""
+        shared_counts = self._segments.count_rows(requirements.segment_digests)
+        counts: IntArray = np.maximum(requirements.reserved_count - shared_counts, 1)
+        return counts
 
     def _free_released_rows(self) -> None:
         for key, satellite in [item for item, time in self._release_times.items() if time <= self._time]:
