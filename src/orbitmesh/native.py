@@ -29,7 +29,7 @@ COMPILED_MODULES = {
     "runtime/simulator": "calendar_queue event_loop impairments piece_check stop_borrower stop_check",
     "runtime/transport": "datagrams host_transport inbox",
     "satellite": "board message_checks",
-    "satellite/bands": "held_runs node replica_writes",
+    "satellite/bands": "held_runs node replica_writes token_log",
     "satellite/bands/decode": "decoder group_pass group_repair pass_memory pass_output pass_queue "
     "pass_runner routes share_exchange",
     "satellite/bands/prefill": "entrance prefill_run progress prompt_order retransmission stop_compute "

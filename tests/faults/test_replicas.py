@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from orbitmesh.model.sampling_options import SamplingOptions
+from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.holder_messages import HoldRows, ReplicaWrite
 from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.protocol.prefill_messages import PrefillChunk
@@ -85,11 +86,17 @@ def test_congested_station_fails_over(tiny_model, monkeypatch, lag_count):
     assert stream.get_max_gap() < 3
 
 
-def test_resume_closes_the_run_of_a_lost_station(tiny_model):
-    cluster, stream, generation = start_stream(tiny_model)
+@pytest.mark.parametrize("max_tokens", [36, 100], ids=["finished", "unfinished"])
+def test_resume_takes_the_tokens_of_a_lost_stations_run_and_closes_it(tiny_model, monkeypatch, max_tokens):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=max_tokens, sampling=SAMPLING)
     run_id, holders = generation._replicas.run_id, list_holders(generation)
     cluster.inject("kill", [stream.station])
-    stream.resume(1).wait_for_tokens(len(stream.tokens) + 5)
+    cluster.run_for(3)
+    handoffs, chunks = (record_messages(monkeypatch, kind) for kind in (GroupHandoff, PrefillChunk))
+    stream.resume(1).check_reply()
+    assert all(handoff.position >= generation.routes.end_position for handoff in handoffs) and not chunks
+    assert bool(handoffs) == (max_tokens == 100)
+    cluster.run_for(0.5)
     assert not any(run_id in cluster.get_node(key).held.runs for key in holders)
 
 

@@ -84,6 +84,14 @@ class RunIdle(LazyMessage):
     run_id: int
 
 
+class TokenLogRequest(LazyMessage):
+    """Asks for a TokenReport of reply_run_id for each logged token of another station's run."""
+
+    run_id: int
+    reply_run_id: int
+    first_position: int
+
+
 class WorkerChain(LazyMessage):
     """One request of a station, which visits a prompt's workers in turn, and so takes one long route."""
 
@@ -94,4 +102,13 @@ class WorkerChain(LazyMessage):
     """Distinguishes a repeated chain from a duplicate, which the network makes and no worker forwards."""
 
 
-HolderMessage = HoldRows | RowsHeld | RefusedLayers | HolderAbsent | ReplicaWrite | RunIdle | WorkerChain
+HolderMessage = (
+    HoldRows
+    | RowsHeld
+    | RefusedLayers
+    | HolderAbsent
+    | ReplicaWrite
+    | RunIdle
+    | TokenLogRequest
+    | WorkerChain
+)

@@ -9,6 +9,9 @@ from orbitmesh.model.sampling_options import SamplingOptions, TokenLogprobs
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import StreamError, Token
 
+RUN_AHEAD_TOKEN_COUNT = 24
+"""A run's credit ends this many positions after the last saved token."""
+
 
 class RunSampling(msgspec.Struct, frozen=True, array_like=True):
     """How a run chooses its tokens, if the highest logit is not enough."""

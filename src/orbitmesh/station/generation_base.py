@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from orbitmesh.model.sampling import needs_logits
 from orbitmesh.protocol.kv_messages import count_reserved_rows
 from orbitmesh.protocol.public_prefixes import PUBLIC_SCOPE
-from orbitmesh.protocol.run_messages import RunSampling
+from orbitmesh.protocol.run_messages import RUN_AHEAD_TOKEN_COUNT, RunSampling
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
 from orbitmesh.protocol.timeouts import PROGRESS_TIMEOUT_S
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
@@ -20,7 +20,6 @@ from orbitmesh.station.stall_detector import StallDetector
 from orbitmesh.station.timeline import EventKind, TimelineRecorder
 from orbitmesh.station.token_sequence import TokenSequence
 
-RUN_AHEAD_TOKEN_COUNT = 24
 CREDIT_STEP = 10
 STATUS_ID_LENGTH = 8
 """As in the logs. A whole stream id would let a reader of the status replay the stream."""

@@ -32,6 +32,7 @@ from orbitmesh.satellite.bands.decode.routes import is_same_plan, list_served
 from orbitmesh.satellite.bands.decode.sampled_head import SampledHead
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
 from orbitmesh.satellite.bands.replica_writes import ReplicaWrites
+from orbitmesh.satellite.bands.token_log import TokenLog
 from orbitmesh.satellite.run_sampler import RunSampler
 
 
@@ -90,6 +91,7 @@ class PassOutput:
         self._network = network
         self._held = held
         self.replica_writes: Final = ReplicaWrites(environment, context, network, held)
+        self._token_log: Final = TokenLog(environment, network, held)
         self._layer_count: int = context.model.shape.layer_count
         self.head_step: int = steps.get_step_count(self._layer_count) - 1
         self.embedding_s: float = context.costs.get_duration(context.costs.get_embedding_work(1))
@@ -288,6 +290,7 @@ class PassOutput:
     def send_report(self, run: DecodeRun) -> None:
         if run.unsent_report is not None:
             self._network.send(run.held.station, run.unsent_report, is_repeated=True)
+            self._token_log.record_token(run.held.run_id, run.unsent_report.token)
         run.unsent_report = None
 
     def take_next_pass(self, run: DecodeRun) -> GroupHandoff | None:

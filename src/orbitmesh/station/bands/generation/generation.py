@@ -15,6 +15,7 @@ from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRe
 from orbitmesh.protocol.timeouts import DETOUR_TIMEOUT_S
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S
 from orbitmesh.station.admission.queue import MAX_QUEUE_TIME_S
+from orbitmesh.station.bands.generation.earlier_run import EarlierRun
 from orbitmesh.station.bands.generation.route_sender import RouteSender
 from orbitmesh.station.bands.kv.replica_set import KvReplicaSet
 from orbitmesh.station.bands.prefill.stream_prefill import StreamPrefill
@@ -70,6 +71,9 @@ class BandGeneration(GenerationBase):
         """The cell whose scheduler places it. Only BandBackend writes it."""
         self.phase = Phase.WAITING
         self._placement: Placement | None = None
+        self._earlier_run: EarlierRun | None = None
+        self._deferred_placement: Placement | None = None
+        """The latest that has arrived while _earlier_run was being read."""
         self._ready_holders: tuple[int, ...] | None = None
         self._vacancy_deadline = math.inf
         self._pass_start_time = 0.0
@@ -89,6 +93,8 @@ class BandGeneration(GenerationBase):
         self._replicas = KvReplicaSet(services, self)
         self._prefill = StreamPrefill(services, self, self._replicas, self._handle_prefill_reply)
         self._stalls.restart_progress_timeout(self._start_time)
+        if self.has_output and (location := self._replicas.earlier_location) and location.run_id:
+            self._earlier_run = EarlierRun(services, location, len(self.token_ids), self._handle_earlier_run)
 
     def list_satellites(self) -> list[int]:
         return [*self._prefill.list_satellites(), *self._replicas.list_satellites()]
@@ -151,9 +157,13 @@ class BandGeneration(GenerationBase):
     def handle_placement(self, placement: Placement) -> None:
         if self._placement and placement.failover_count < self._placement.failover_count:
             return
+        if self._earlier_run and self._earlier_run.is_reading:
+            self._deferred_placement = placement
+            return
         self._placement = placement
         if self.phase is Phase.WAITING:
             self._listener.handle_admitted()
+            self._take_earlier_tokens()
             if not self.is_stopped:
                 self._replicas.open_run()
                 self._enter_first_phase()
@@ -267,6 +277,19 @@ class BandGeneration(GenerationBase):
             self._record_change()
             return
         self._advance_phase()
+
+    def _handle_earlier_run(self) -> None:
+        if self._deferred_placement and not self.is_stopped:
+            self.handle_placement(self._deferred_placement)
+
+    def _take_earlier_tokens(self) -> None:
+        tokens = self._earlier_run.close_run() if self._earlier_run and not self.is_stopped else []
+        for token in tokens:
+            if not self._receive_token(
+                token, self._environment.now, self._services.context.model.eos_token_ids
+            ):
+                return
+        self._replicas.extend_source(len(tokens))
 
     def _handle_token(self, report: TokenReport) -> None:
         now = self._environment.now

@@ -8,7 +8,7 @@ from orbitmesh.protocol.decode_messages import Group, Lane, Route
 from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefix_messages import StreamLocation
-from orbitmesh.protocol.run_messages import CloseRun, RunRejected
+from orbitmesh.protocol.run_messages import RunRejected
 from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, Placement
 from orbitmesh.protocol.timeouts import PREFILL_STALL_S
 from orbitmesh.station.bands.kv.holder_set import HolderSet
@@ -57,9 +57,9 @@ class KvReplicaSet:
         location = match.location if match and match.row_count > owner.spread_count else None
         self.remote = RemoteReplica(services, owner, location, self._announce_replica)
         self._announced_band = 0
-        self._earlier_location = (
-            match.location if match and match.location.stream_id == owner.stream_id else None
-        )
+        is_own = match and match.location.stream_id == owner.stream_id
+        self.earlier_location = match.location if match and is_own else None
+        """That of the stream's previous generation."""
         self._offer_match(match)
         if source := services.prefixes.find_prefill(owner.stream_id):
             if not self.count_missing_rows():
@@ -131,10 +131,6 @@ class KvReplicaSet:
 
     def open_run(self) -> None:
         services = self._services
-        if (earlier := self._earlier_location) and earlier.run_id and not self._has_run:
-            # A lost station's run would use its lane's boards until its credit ends.
-            for satellite in sorted(set(chain(*earlier.holders)) - services.lost_satellites):
-                services.network.send(satellite, CloseRun(earlier.run_id))
         run = HolderSet(services.runs, self._owner, self._owner.handle_reply, is_bundled=not self._has_run)
         plan, lost = services.directory.lanes[0], services.lost_satellites
         self._lane = LaneHolders(services.environment, run, self._owner.stream_id, plan, lost)
@@ -225,6 +221,11 @@ class KvReplicaSet:
         if reply.is_memory_full:
             self.full_satellites.add(satellite)
         self._owner.report_change(() if reply.is_memory_full else [satellite])
+
+    def extend_source(self, row_count: int) -> None:
+        """Call after row_count more tokens of the earlier generation's run, whose holders have their rows."""
+        if self._source and self.count_missing_rows() == row_count:
+            self._source.row_count += row_count
 
     def record_computed_rows(self, source: RowSource) -> None:
         """Take the output of a prefill, which includes the rows of the present source."""
