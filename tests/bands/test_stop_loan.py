@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.prefill_messages import PrefillChunk, list_owners
 from orbitmesh.protocol.run_messages import PrefillProgress
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.simulator.impairments import Impairments
@@ -69,3 +69,27 @@ def test_loans_give_the_results_of_the_interpreter(
     assert messages == expected_messages
     assert numbers == pytest.approx(expected_numbers, abs=1e-6)
     assert lent_share > 0.3
+
+
+def test_lost_layer_ends_only_the_loans_of_its_own_stops(tiny_model, monkeypatch):
+    deployment = create_deployment(load_scenario("small", SLICED_BANDS), tiny_model, "mesh")
+
+    def run_prompt(take_loans):
+        cluster = LoanCluster(deployment, None, take_loans=take_loans)
+        workers = draw_workers(cluster, 2, Random(0))
+        owner, pipelines = list_owners(workers)[1], [workers]
+        spare = next(key for key in range(owner % 16, 72, 16) if key not in workers)
+        with monkeypatch.context() as patch:
+            override_workers(patch, lambda *_: pipelines[-1])
+            cluster.run_for(3)
+            stream = open_stream(cluster, create_token_ids(400), 2)
+            cluster.run_for(2)
+            cluster.inject("kill", [owner])
+            pipelines.append(tuple(spare if key == owner else key for key in workers))
+            cluster.run_for(1.5)
+            lent_count = cluster.sum_statuses("lent_prefill_pass_total", workers[-1:])
+            stream.check_reply()
+        return stream.end_time, cluster.sum_statuses("lent_prefill_pass_total", workers[-1:]) - lent_count
+
+    (end_time, lent_count), (expected_time, _) = run_prompt(take_loans=True), run_prompt(take_loans=False)
+    assert end_time == pytest.approx(expected_time, abs=1e-6) and lent_count > 10

@@ -159,7 +159,7 @@ class StopLender:
     def _create_lent_stop(self, run: PrefillRun, stop: Stop) -> LentStop | None:
         """Return None unless the stop's chunks need only the board, and their outputs only a link."""
         plan, task = run.plan, stop.task
-        if not task or plan.workers[task] != self._node_id or plan.lost_layers or run.deferred_chunks:
+        if not task or plan.workers[task] != self._node_id or stop.layer in plan.lost_layers:
             return None
         if stop.fetch_timer is not None or len(stop.chunks) > MAX_LENT_CHUNK_COUNT:
             return None
