@@ -53,3 +53,21 @@ I had predicted 12 to 14%. As [before](host-cost.md#one-wake-up-per-step), some 
 
 That run was saturated from 77 to 91 s, in both kinds of window, and four connections missed the 10 s promise. It began with a third more CPU for the same number of wake-ups,
 which suggests a slower host. The cause was not established. The recovery also raised the copies of the first interval.
+
+## What did not help
+
+Microbenchmarks on shared cores, by each process's CPU time.
+
+| Option | Result |
+| --- | --- |
+| Prefetch a context's rows before attention: one line of each page, all lines, or both | 8.5 to 10.3 µs for 350 cold rows, against 10.2 to 11.0, in three runs. That is under 1% of a token |
+| Copy the code of the interpreter and of the compiled modules to huge pages before the fork | 386 ± 9 µs per wake-up against 382 ± 8, in 40 forked simulations of each kind that ran at once. The misses are in data, not in the code's page tables |
+
+## Not built
+
+| Option | Calculated gain | Why not |
+| --- | --- | --- |
+| The same slack for steps, so that the members take turns and each runs two steps per wake-up | 65 sleeps, but relays would find fewer wake-ups: about 5% | A share would reach its inbox only when it is due. Any lateness of the host would then lengthen a token |
+| The loop holds a copy's replies until the one that ends a batch | 3.5% | Half of the holders pass each chunk on at once, and the simulator would need the same rule |
+| A pool for the link layer's packets instead of `malloc` | 1.6% | About 0.7 GB more memory |
+| Slack for token reports, lone acknowledgements and the ends of stops | 1% each | Each needs its own bound |

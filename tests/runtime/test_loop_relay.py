@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from orbitmesh.emulation.faults import LinkFaults
+from orbitmesh.protocol.environment import MAX_LATENESS_S
 from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.routing.channel_state import ACKNOWLEDGEMENT_DELAY_S
 from orbitmesh.runtime.common.deployment import create_deployment
@@ -117,17 +118,39 @@ def test_relay_of_a_lazy_packet_wakes_by_the_arrival_at_the_next_hop(tiny_model,
     assert limit_s - WAKE_INTERVAL_S <= slack_s <= limit_s + 2e-5
 
 
-def test_relay_after_its_slack_counts_as_late(tiny_model):
+def test_relay_with_slack_takes_the_link_before_a_later_frame_of_its_satellite(tiny_model):
     chain = Chain(tiny_model)
     chain.send(0.001, 0)
     chain.run_for(0.3)
-    chain.send(0.001, 1, is_bulk=True)
+    delay_s = chain.networks[SOURCE].get_route_delay(RELAY)
+    frame_s = 16 * 16_384 * 8 / (chain.scenario.links.rate_mbit_s * 1e6)
+    relay_time = chain.time + 0.001 + frame_s + delay_s
+    chain.send(0.001, 1, 16, is_bulk=True)
+    chain.drivers[RELAY].environment.call_at(
+        relay_time + frame_s / 4, chain.networks[RELAY].send, DESTINATION, RowsReply(2, 0, b"")
+    )
+    # The relay sleeps through the bulk frame's arrival, until its own send.
+    chain.run_turn(SOURCE, chain.time + TURN_S)
+    chain.run_turn(RELAY, relay_time + frame_s)
+    chain.run_for(0.1)
+    expected_time = relay_time + frame_s + delay_s
+    assert list(chain.arrival_times) == [0, 1, 2]
+    assert [chain.arrival_times[1], chain.arrival_times[2]] == pytest.approx([expected_time] * 2, abs=5e-5)
+
+
+def test_relays_after_their_slack_report_a_congested_host(tiny_model):
+    chain = Chain(tiny_model)
+    chain.send(0.001, 0)
+    chain.run_for(0.3)
+    for index in range(1, 9):
+        chain.send(0.001, index, is_bulk=True)
     chain.run_for(0.1, [SOURCE])
     counts = np.asarray(chain.shared.get_lateness_counts(RELAY))
-    previous_counts, driver = counts.copy(), chain.drivers[RELAY]
-    driver.environment.call_at(chain.time, int)
-    driver.run_next_events()
-    assert get_percentile_ms(counts - previous_counts, 1.0) > 60
+    previous_counts, environment = counts.copy(), chain.drivers[RELAY].environment
+    environment.lateness_s = 0.0
+    chain.run_turn(RELAY, chain.time)
+    assert get_percentile_ms(counts - previous_counts, 0.5) > 60
+    assert environment.lateness_s > MAX_LATENESS_S
 
 
 def test_ends_of_a_route_leave_their_link_layer_to_the_loop(tiny_model):

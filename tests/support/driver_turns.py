@@ -61,6 +61,9 @@ class DriverTurns:
         for _ in range(round(duration_s / self._turn_s)):
             self.time += self._turn_s
             for node in self.drivers if nodes is None else nodes:
-                self.drivers[node].environment.call_at(self.time, exit_loop)
-                with pytest.raises(LoopExitError):
-                    self.drivers[node].run_event_loop()
+                self.run_turn(node, self.time)
+
+    def run_turn(self, node, end_time):
+        self.drivers[node].environment.call_at(end_time, exit_loop)
+        with pytest.raises(LoopExitError):
+            self.drivers[node].run_event_loop()
