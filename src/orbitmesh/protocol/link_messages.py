@@ -21,6 +21,12 @@ class LinkReportAcknowledgement(LazyMessage):
     """That of the report."""
 
 
+class LinkNotice(LazyMessage):
+    """The failed_neighbors of a satellite's latest LinkReport, for its other neighbors."""
+
+    failed_neighbors: tuple[int, ...]
+
+
 class NeighborProbe(Message):
     """Floods the surroundings of a silent satellite, so that the link layer finds the other silent ones."""
 
@@ -41,4 +47,4 @@ class FleetNotice(LazyMessage):
     dead_satellites: frozenset[int]
 
 
-LinkMessage = LinkReport | LinkReportAcknowledgement | NeighborProbe | OutageNotice | FleetNotice
+LinkMessage = LinkReport | LinkReportAcknowledgement | LinkNotice | NeighborProbe | OutageNotice | FleetNotice

@@ -1,11 +1,16 @@
-"""Tells the scheduler which links have failed, and which neighbors are silent."""
+"""Tells the scheduler and the neighbors which links have failed, and which neighbors are silent."""
 
 import math
 from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
-from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport, LinkReportAcknowledgement
+from orbitmesh.protocol.link_messages import (
+    LINK_REPORT_INTERVAL_S,
+    LinkNotice,
+    LinkReport,
+    LinkReportAcknowledgement,
+)
 from orbitmesh.routing.network import Network
 
 _START_DELAY_S: Final = 0.1
@@ -66,6 +71,9 @@ class LinkReporter:
         state = (failed, tuple(filter(network.is_neighbor_silent, neighbors)))
         if state == self._reported and not is_repeat:
             return
+        if failed != self._reported[0]:
+            for neighbor in filter(network.is_link_usable, neighbors):
+                network.send(neighbor, LinkNotice(failed))
         # A repeat can be due in the instant of a change, and its route can be the slower one.
         self._reported, self._report_time = state, max(now, math.nextafter(self._report_time, math.inf))
         timeout_times = {

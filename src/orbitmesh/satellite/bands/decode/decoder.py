@@ -128,10 +128,12 @@ class Decoder:
             self._repair.resolve_contention()
             self._advance_passes()
 
-    def _handle_candidate(self, _sender: int, candidate: HeadCandidate) -> None:
+    def _handle_candidate(self, sender: int, candidate: HeadCandidate) -> None:
         run = self._get_run(candidate.run_id)
         if run and (run.candidate is None or run.candidate.position <= candidate.position):
             run.candidate = candidate
+            if run.handoff:
+                self._output.forward_to_members(sender, run.handoff.route, candidate)
             if run.candidate_receivers:
                 self._output.forward_candidate(run)
             if run.current and run.current.step > self._head_step:
@@ -150,7 +152,8 @@ class Decoder:
         ):
             self._advance_passes()
 
-    def _handle_handoff(self, _sender: int, handoff: GroupHandoff) -> None:
+    def _handle_handoff(self, sender: int, handoff: GroupHandoff) -> None:
+        self._output.forward_to_members(sender, handoff.route, handoff)
         self._accept_handoff(handoff)
         self._advance_passes()
 

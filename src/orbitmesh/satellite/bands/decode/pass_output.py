@@ -23,6 +23,7 @@ from orbitmesh.protocol.decode_messages import (
     RouteUpdate,
 )
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.link_messages import LinkNotice
 from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.run_messages import RunFailed, TokenReport
 from orbitmesh.protocol.streams import StreamError, Token, TraceEntry
@@ -95,6 +96,12 @@ class PassOutput:
         self._layer_count: int = context.model.shape.layer_count
         self.head_step: int = steps.get_step_count(self._layer_count) - 1
         self.embedding_s: float = context.costs.get_duration(context.costs.get_embedding_work(1))
+        self._failed_neighbors: dict[int, tuple[int, ...]] = {}
+        """By neighbor, from its last LinkNotice."""
+        network.subscribe(LinkNotice, self._handle_link_notice)
+
+    def _handle_link_notice(self, neighbor: int, notice: LinkNotice) -> None:
+        self._failed_neighbors[neighbor] = notice.failed_neighbors
 
     def create_run(self, held: HeldRun) -> DecodeRun:
         if held.request.sampling is None:
@@ -185,6 +192,18 @@ class PassOutput:
         if candidate is not None and run.handoff is not None and candidate.position == run.handoff.position:
             while run.candidate_receivers:
                 self._network.send(run.candidate_receivers.pop(), candidate, is_repeated=True)
+
+    def forward_to_members(self, sender: int, route: Route, message: Message) -> None:
+        """Forward a message of the previous ring to each adjacent member without a link to that ring.
+
+        Its own copy takes a detour of at least three hops, and this one arrives after two.
+        """
+        groups = route.lane.groups
+        for ring, group in enumerate(groups):
+            if self._node_id in group and sender in groups[ring - 1] and sender not in group:
+                for member in group:
+                    if member + sender - self._node_id in self._failed_neighbors.get(member, ()):
+                        self._network.send(member, message, is_repeated=True)
 
     def compute_candidate(self, run: DecodeRun, current: GroupPass) -> float:
         """Compute the overdue part of the head here, and return its board time."""
