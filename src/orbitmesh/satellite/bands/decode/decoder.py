@@ -23,7 +23,12 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.decode.group_pass import GroupPass
 from orbitmesh.satellite.bands.decode.group_repair import GroupRepair
-from orbitmesh.satellite.bands.decode.pass_memory import PassMemory, StepKernels, get_share_key
+from orbitmesh.satellite.bands.decode.pass_memory import (
+    PassMemory,
+    StepKernels,
+    get_share_authors,
+    get_share_key,
+)
 from orbitmesh.satellite.bands.decode.pass_output import DecodeRun, PassOutput
 from orbitmesh.satellite.bands.decode.pass_queue import PassQueue
 from orbitmesh.satellite.bands.decode.pass_runner import PassRunner
@@ -97,11 +102,18 @@ class Decoder:
         if len(burst) != self._kernels.burst_bytes:
             self._network.count_malformed_message()
             return
-        run, now = self._runs.get(get_share_key(burst)[0]), self._environment.now
+        key, now = get_share_key(burst), self._environment.now
+        run = self._runs.get(key[0])
         if run is None or run.current is None:
             self._exchange.keep_early_share((burst, now))
-        elif run.current.receive_share(burst, now):
+            return
+        is_taken = run.current.receive_share(burst, now)
+        if is_taken:
             self._queue.resume_run(run)
+        is_from_lower = key[1] == run.current.position and run.current.memory.neighbors[
+            0
+        ] in get_share_authors(burst)
+        if (is_from_lower and self._queue.adopt_order(run)) or is_taken:
             self._advance_passes()
 
     def _handle_routed_share(self, _sender: int, message: RoutedShare) -> None:

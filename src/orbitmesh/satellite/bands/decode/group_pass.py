@@ -1,5 +1,6 @@
 """One member's part of a decode pass in one ring: its route, its trace, and the calls of its function."""
 
+from math import inf
 from typing import Final
 
 from orbitmesh.errors import NumericRangeError
@@ -66,6 +67,9 @@ class GroupPass:
     def list_adjacent_members(self) -> list[int]:
         lower, upper = self.memory.neighbors
         return [member for member in (lower, upper) if member >= 0]
+
+    def awaits_shares(self) -> bool:
+        return self.memory.is_step_started and self.memory.wake_time == inf
 
     def get_restart_point(self) -> tuple[int, bytes, list[TraceEntry] | None]:
         """Return the step, the state and the trace with which another group can continue this pass."""

@@ -1,7 +1,7 @@
 """The order in which a satellite's board serves its decode passes."""
 
 from collections.abc import Callable
-from math import inf
+from math import inf, nextafter
 from typing import Final
 
 from orbitmesh.errors import NumericRangeError
@@ -27,7 +27,7 @@ class PassQueue:
     ) -> None:
         """advance_passes is called when a timeout has made a pass ready."""
         self.ready: Final[list[DecodeRun]] = []
-        """The runs that have a pass here, by priority. Only the first starts steps."""
+        """The runs that have a pass here, by priority until one yields the board. Only the first starts steps."""
         self.entering: Final[list[DecodeRun]] = []
         """The runs that are new to their lane, and wait for the phase that its other streams leave free."""
         self.suspended: Final[list[DecodeRun]] = []
@@ -64,6 +64,32 @@ class PassQueue:
             self.ready.append(run)
         run.priority = priority
         self.ready.sort(key=lambda other: (other.priority, other.held.run_id))
+
+    def yield_board(self, waiting: GroupPass) -> bool:
+        """Put another pass of the same group first if it waits for no share, and return whether there is one.
+
+        A share's detour takes longer than a step, so two passes that alternate take little longer than one.
+        """
+        for run in self.ready:
+            if run.current and run.current.group == waiting.group and not run.current.awaits_shares():
+                self.ready.remove(run)
+                self.ready.insert(0, run)
+                return True
+        return False
+
+    def adopt_order(self, run: DecodeRun) -> bool:
+        """Call when the lower member has started run's pass. Put it first if they would wait for each other.
+
+        Each sender of a handoff sets the priority by its own clock, so members may rank two passes differently.
+        """
+        if run not in self.ready[1:] or run.priority == inf:
+            return False
+        first = self.ready[0]
+        assert first.current is not None and run.current is not None
+        is_blocked = first.current.awaits_shares() and first.current.group == run.current.group
+        if is_blocked:
+            self.enqueue_run(run, min(run.priority, nextafter(first.priority, -inf)))
+        return is_blocked
 
     def suspend_run(self, run: DecodeRun) -> None:
         self.ready.remove(run)

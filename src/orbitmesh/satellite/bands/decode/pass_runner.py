@@ -67,7 +67,9 @@ class PassRunner:
             memory = current.memory
             if current is not self._served_pass:
                 self._serve_pass(current)
-            if memory.is_step_started and memory.wake_time == inf:
+            if current.awaits_shares():
+                if not self._repair.is_connected(current) and self._queue.yield_board(current):
+                    continue
                 self._set_timer(memory.deadline, self._timeout_callback)
                 return
             if now < self._free_time:

@@ -250,8 +250,14 @@ class BandLanes:
                     # A lane that does not decode yet need not slide, but may start soon.
                     count = count + 1 if lane.list_decoding_streams() else 0.5
                     counts[end - 1 if direction < 0 else first] = count
+        # A failed link may work again when a fallback is needed, but a lane on a detour needs one now.
+        is_live = (self._view.get_live_delays(self.index)[ring] < np.inf).tolist()
         return {
-            lane: [start for count, start in sorted(items) if count < np.inf and is_linked[start]]
+            lane: [
+                start
+                for count, start in sorted(items)
+                if count < np.inf and (is_live if lane.has_detour and count >= 0 else is_linked)[start]
+            ]
             for lane, items in options.items()
         }
 
