@@ -113,10 +113,7 @@ class HeldRuns:
     def fetch_rows(self, run: HeldRun, row_count: int, layers: Iterable[int], holders: Sequence[int]) -> None:
         """Copy the missing rows below row_count, unless a copy is in progress."""
         if run.row_copy is None:
-            pending_count = row_count - run.stream.count_known_tokens(row_count)
-            sources = dict.fromkeys(layers, tuple(holders))
-            source = RowSource(run.request.stream_id, row_count, sources, pending_count)
-            run.row_copy = self._copy_rows(run, source)
+            run.row_copy = self._copy_rows(run, _create_source(run, row_count, layers, holders))
 
     def _reserve_tokens(self, run: HeldRun, position: int, token_ids: Sequence[int]) -> StreamError | None:
         while True:
@@ -272,6 +269,9 @@ class HeldRuns:
             for layer, data in mirror.rows.items():
                 run.stream.layers[layer].write_rows(mirror.position, data)
             if run.get_row_count(run.request.layers) < mirror.position:
+                if run.is_reply_owed and not run.sources:
+                    # The station's copy may end before this row, and its reply must wait for those between.
+                    run.sources = [_create_source(run, mirror.position, run.request.layers, [sender])]
                 self.fetch_rows(run, mirror.position, run.request.layers, [sender])
 
     def _report_absence(self, sender: int, decline: PassDeclined) -> None:
@@ -312,6 +312,11 @@ class HeldRuns:
                 self._close_run(run, is_handover=False)
             elif idle_s > IDLE_REPORT_DELAY_S:
                 self._network.send(run.station, RunIdle(run.run_id))
+
+
+def _create_source(run: HeldRun, row_count: int, layers: Iterable[int], holders: Sequence[int]) -> RowSource:
+    pending_count = row_count - run.stream.count_known_tokens(row_count)
+    return RowSource(run.request.stream_id, row_count, dict.fromkeys(layers, tuple(holders)), pending_count)
 
 
 def _list_worker_sources(request: HoldRows, plan: PrefillPlan, layers: list[int]) -> list[RowSource]:

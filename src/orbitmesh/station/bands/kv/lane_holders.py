@@ -250,7 +250,10 @@ class LaneHolders:
             is_local = source is None or all(satellite in source.holders[layer] for layer in layers)
             # The first pass waits for a member, and a holder of the source has nothing to copy.
             is_urgent = not is_decoding and (satellite in members or is_local)
-            if (is_copying or sources) and not (is_urgent or is_adjacent):
+            # The holders of a stream's next lane form a chain, so that the move takes the time of one copy.
+            relay = satellite - self._column_stride
+            is_chained = is_decoding and not is_adjacent and relay in sources
+            if (is_copying or sources) and not (is_urgent or is_adjacent or is_chained):
                 continue
             outside = source.select_layers(layers) if source and source.row_count >= min_count else None
             if outside:
@@ -273,9 +276,9 @@ class LaneHolders:
                 chosen = RowSource(self._stream_id, 0, {})
             else:
                 continue
-            if sources and chosen.stream_id == self._stream_id and not is_local:
+            if sources and chosen.stream_id == self._stream_id and (is_chained or not is_local):
                 # The rows take the long route once, and each frame is passed on as it arrives.
-                first = next(iter(sources))
+                first = relay if is_chained else next(iter(sources))
                 chosen.holders = {layer: (first, *keys) for layer, keys in chosen.holders.items()}
                 chosen.may_wait = True
             sources[satellite] = chosen

@@ -26,6 +26,9 @@ COPY_COST_PER_ROW_S = 0.012
 COPY_WAIT_COST_PER_S = 60.0
 """The cost of a first token that waits for a copy. A long context's slots differ by this much for 5 ms per
 token, which adds up to a second over a typical reply."""
+DETOUR_COST_PER_S = 1000.0
+"""The cost of the route delay from a lane on a detour. Each pair's link on the way slows the copy of the rows,
+during which every token is late (journal/token-tail.md)."""
 PRICED_BACKLOG_S = 0.1
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
@@ -124,6 +127,8 @@ class LaneAllocator:
             stream.copy_times = estimate_copy_times(
                 self._cell.context, self._cell.plans[0], requirements, others
             )
+        if stream.lane and stream.lane.has_detour and not stream.lane.is_failover:
+            delay_cost += DETOUR_COST_PER_S * (requirements.ready_holders is not None)
         column_costs = self._get_column_costs(stream, delay_cost)
         bands = [band for band in range(len(self.bands)) if self._cell.can_serve(band, requirements.model)]
         # In a small shell, every band can have a ring over a pole. Its pairs then exchange over detours.
