@@ -27,7 +27,7 @@ class PassQueue:
     ) -> None:
         """advance_passes is called when a timeout has made a pass ready."""
         self.ready: Final[list[DecodeRun]] = []
-        """The runs that have a pass here, by priority until one yields the board. Only the first starts steps."""
+        """The runs that have a pass here, by priority unless one has yielded. Only the first starts steps."""
         self.entering: Final[list[DecodeRun]] = []
         """The runs that are new to their lane, and wait for the phase that its other streams leave free."""
         self.suspended: Final[list[DecodeRun]] = []
@@ -80,7 +80,7 @@ class PassQueue:
     def adopt_order(self, run: DecodeRun) -> bool:
         """Call when the lower member has started run's pass. Put it first if they would wait for each other.
 
-        Each sender of a handoff sets the priority by its own clock, so members may rank two passes differently.
+        Each sender of a handoff sets its own priority, so members may rank two passes differently.
         """
         if run not in self.ready[1:] or run.priority == inf:
             return False

@@ -27,8 +27,8 @@ COPY_WAIT_COST_PER_S = 60.0
 """The cost of a first token that waits for a copy. A long context's slots differ by this much for 5 ms per
 token, which adds up to a second over a typical reply."""
 DETOUR_COST_PER_S = 1000.0
-"""The cost of the route delay from a lane on a detour. Each pair's link on the way slows the copy of the rows,
-during which every token is late (journal/token-tail.md)."""
+"""The cost of the route delay from a lane on a detour. Each pair's link on the way slows the copy of the
+rows, during which every token is late (journal/token-tail.md)."""
 PRICED_BACKLOG_S = 0.1
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
