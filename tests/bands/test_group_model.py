@@ -12,6 +12,7 @@ from orbitmesh.placement.bands.group_model import (
     EXPERTS,
     FIRST_HEAD,
     FIRST_RING_SHARD_COUNT,
+    LAST_EXPERTS,
     LAST_HEAD,
 )
 from orbitmesh.placement.bands.step_timing import TRAILING_SHIFT
@@ -33,6 +34,7 @@ def test_every_schedule_covers_each_unit_once_with_held_quarters(tiny_model, ove
     expected_units = {
         ATTENTION: range(context.model.shape.head_group_count),
         EXPERTS: range(expert_unit_count),
+        LAST_EXPERTS: range(expert_unit_count),
         FIRST_HEAD: range(FIRST_RING_SHARD_COUNT),
         LAST_HEAD: range(FIRST_RING_SHARD_COUNT, HEAD_SHARD_COUNT),
     }
@@ -49,7 +51,9 @@ def test_every_schedule_covers_each_unit_once_with_held_quarters(tiny_model, ove
             trailing_masks = [mask % (1 << TRAILING_SHIFT) ^ mask >> TRAILING_SHIFT for mask in masks]
             assert list_units(leading_masks) == list_units(trailing_masks) == list(units)
             assert list_units(leading_masks[: len(step["unit_masks"])]) == own
-            assert kind != EXPERTS or quarters[member] not in {unit // quarter_size for unit in own}
+            assert kind not in (EXPERTS, LAST_EXPERTS) or quarters[member] not in {
+                unit // quarter_size for unit in own
+            }
             unit_count = HEAD_SHARD_COUNT if kind >= FIRST_HEAD else len(units)
             assert step["shares"].sum() == pytest.approx(len(own) / unit_count)
             assert step["fractions"].sum() == pytest.approx(1)

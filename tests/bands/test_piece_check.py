@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
+from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS, KIND_COUNT
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, PORTION_COUNT, STEP_DTYPE, TRAILING_SHIFT
 from orbitmesh.placement.bands.units import get_unit_mask
 from orbitmesh.runtime.common.deployment import Deployment, create_deployment
@@ -16,7 +16,7 @@ from orbitmesh.runtime.simulator.impairments import Impairments
 from orbitmesh.runtime.simulator.piece_bounds import TIME, create_cost_table
 from orbitmesh.runtime.simulator.piece_check import PhysicsViolationError
 from orbitmesh.runtime.simulator.simulation import Simulation
-from orbitmesh.satellite.bands.decode.pass_function import KIND_COUNT, PASS_DTYPE, SCHEDULE_DTYPE
+from orbitmesh.satellite.bands.decode.pass_function import PASS_DTYPE, SCHEDULE_DTYPE
 from orbitmesh.satellite.bands.decode.pass_memory import TIMES_BYTES, StepKernels
 from orbitmesh.satellite.bands.decode.step import RELAYED_AUTHOR
 from orbitmesh.satellite.bands.node import BandSatellite

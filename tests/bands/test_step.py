@@ -12,6 +12,7 @@ from orbitmesh.placement.bands.group_model import (
     EXPERTS,
     FIRST_HEAD,
     GROUP_SIZES,
+    LAST_EXPERTS,
     LAST_HEAD,
     _create_schedule,
 )
@@ -64,10 +65,10 @@ def get_experts_time(schedule):
     return step["shares"].sum() * (step["input_s"] + step["output_s"]) - omitted_share * step["output_s"]
 
 
-def run_layer(group, last, layer):
+def run_layer(group, last, layer, experts_kind=EXPERTS):
     group.run_step(2 * layer + 1, ATTENTION, last.rows[layer])
     assert all(rows.tobytes() == last.expected_rows[layer].tobytes() for rows in group.rows)
-    group.run_step(2 * layer + 2, EXPERTS, last.rows[layer])
+    group.run_step(2 * layer + 2, experts_kind, last.rows[layer])
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -84,7 +85,7 @@ def test_groups_that_change_between_layers_give_the_reference_token(
 
     group = create_group(last.state)
     for layer in range(len(last.rows)):
-        run_layer(group, last, layer)
+        run_layer(group, last, layer, random.choice((EXPERTS, LAST_EXPERTS)))
         group = create_group(group.get_state()) if random.random() < 0.5 else group
     digest = context.kernels.get_state_digest(group.memories[0].get_state_array())
     candidates = []

@@ -63,7 +63,7 @@ def test_read_only_unaligned_inputs_give_the_same_result(tiny_model):
         block = tiny_model.get_block("layer-0-expert-1")
         kernels.run_expert(block, convert(normalized), convert(gates), 1, 0, 4, partial)
         results.append(
-            (partial.tolist(), kernels.run_head(tiny_model.get_block("head"), convert(state), 0, 16))
+            (partial.tolist(), kernels.run_head(tiny_model.get_block("head"), convert(state), 0, 32))
         )
     assert results[0] == results[1]
 
@@ -82,8 +82,8 @@ def test_head_tie_goes_to_the_lowest_id(tiny_model):
     kernels = Kernels(tiny_model.config)
     block = pack_tensors(np.ones(64, np.float32), np.ones((32_000, 64), np.float32))
     state = kernels.embed_tokens(tiny_model.get_block("embedding"), [300])
-    assert kernels.run_head(block, state, 0, 16)[1] == 0
-    assert kernels.run_head(block, state, 8, 16)[1] == 16_000
+    assert kernels.run_head(block, state, 0, 32)[1] == 0
+    assert kernels.run_head(block, state, 16, 32)[1] == 16_000
 
 
 def test_out_of_range_arguments_raise(tiny_model):
@@ -99,7 +99,7 @@ def test_out_of_range_arguments_raise(tiny_model):
     with pytest.raises(ValueError, match="shapes"):
         kernels.run_expert(get_block("layer-0-expert-0"), normalized, gates, 0, 0, 4, state[:1])
     with pytest.raises(ValueError, match="end_shard"):
-        kernels.run_head(get_block("head"), state, 0, 17)
+        kernels.run_head(get_block("head"), state, 0, 33)
 
 
 @numba.njit

@@ -128,9 +128,9 @@ def test_logits_are_charged_at_the_cost_models_width(tiny_model, monkeypatch, la
     messages = [item for item in messages if message_type is HeadLogits or isinstance(item.value, HeadResult)]
     assert messages
     for message in messages:
-        shard_count = message.end_shard - message.first_shard if message_type is HeadLogits else 8
+        shard_count = message.end_shard - message.first_shard if message_type is HeadLogits else 16
         charged_bytes = len(encode_message(message)) + message.get_extra_bytes(cluster.context.costs)
-        assert 0 < charged_bytes - LOGITS_BYTES * shard_count // 16 < 200
+        assert 0 < charged_bytes - LOGITS_BYTES * shard_count // 32 < 200
 
 
 def test_first_ring_is_charged_for_logits_that_do_not_arrive(tiny_model, monkeypatch):

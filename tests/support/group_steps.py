@@ -9,7 +9,7 @@ from orbitmesh.model import steps
 from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.model.checkpoint.packing import pack_tensors, unpack_matrix
 from orbitmesh.model.reference import ReferenceDecoder
-from orbitmesh.placement.bands.group_model import ATTENTION, MemberSchedule
+from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS, MemberSchedule
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.step_loan import CONTINUE, STOP
 from orbitmesh.runtime.common.deployment import create_deployment
@@ -93,11 +93,14 @@ class StepGroup:
         """Return the members' end times, on boards that are free from the time -1 on."""
         if kind == ATTENTION or not self.rows:
             self.rows = [rows.copy() for _ in self.memories]
+        end_step = step_number + (3 if kind == EXPERTS else 1)
         for memory, schedule, own_rows in zip(self.memories, self.schedules, self.rows, strict=True):
             stream = StreamRows(b"", len(rows))
             stream.layers[steps.get_step_layer(step_number)] = LayerRows(own_rows)
             self._streams.append(stream)
-            memory.assign_work(step_number, kind, tuple(range(len(self.memories))), schedule, stream)
+            memory.assign_work(
+                step_number, end_step, kind, tuple(range(len(self.memories))), schedule, stream
+            )
             memory.free_time = -1.0
             memory.call_function(b"", -1.0, step_number + 1)
         return [memory.free_time for memory in self.memories]

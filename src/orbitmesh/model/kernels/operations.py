@@ -32,7 +32,7 @@ from orbitmesh.pointers import allocate_stack, view_memory
 
 EXPERT_SLICE_COUNT: Final = 16
 """Each slice is rounded to fixed point by itself, so this number is part of the arithmetic."""
-HEAD_SHARD_COUNT: Final = 16
+HEAD_SHARD_COUNT: Final = 32
 PAGE_ROW_COUNT: Final = 16
 """The positions of a page, the unit in which streams share KV rows."""
 MAX_STACK_SCORE_COUNT: Final = 4096

@@ -33,14 +33,12 @@ class BandForecaster:
         self._is_link_dead = find_dead_links(scenario, contact_plan)
         self._mirror_count = scenario.service.mirror_count
         self._board_time_s = StepTimes(costs).pass_s
-        self._last_exchange_s = self.model.get_hop_time() / 2
-        """No next step hides a stage's last exchange."""
         self._ring_count = len(plan[0].stages)
 
     def get_typical_token_time(self, group_size: int, context_length: int) -> float:
         """Return the token time on a median link."""
         token_time_s = self.model.get_typical_token_time(group_size, context_length)
-        return token_time_s + self._ring_count * self._last_exchange_s
+        return token_time_s + self._ring_count * self.model.last_exchange_s
 
     def estimate_lane(self, band: LanePlan, time: float) -> LaneEstimate:
         """Describe a pair at the band's median home. The times are inf if the band has no home."""
@@ -92,7 +90,7 @@ class BandForecaster:
         return [
             len(band.get_attention_layers(stage))
             * self.model.get_layer_time(group_size, delay_s, context_length)
-            + self._last_exchange_s
+            + self.model.last_exchange_s
             for stage, delay_s in zip(band.stages, delays.tolist(), strict=True)
         ]
 

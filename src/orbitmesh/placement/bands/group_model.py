@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
 from orbitmesh.orbit.geometry import FloatArray
-from orbitmesh.placement.bands.layer_search import LayerSearch, get_fractions
+from orbitmesh.placement.bands.layer_search import LastStepSearch, LayerSearch, get_fractions
 from orbitmesh.placement.bands.step_timing import (
     COPY_COUNT,
     DEFERRED,
@@ -21,18 +21,20 @@ from orbitmesh.placement.bands.step_timing import (
 from orbitmesh.placement.bands.units import (
     FIRST_CLASS_MEMBERS,
     SKIPPED,
-    UnitCounts,
     assign_units,
     count_expert_units,
     get_shares,
     get_unit_mask,
+    list_expert_counts,
+    list_unit_counts,
 )
 from orbitmesh.placement.step_times import LONG_CONTEXT_LENGTH, TYPICAL_CONTEXT_LENGTH
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import ServiceSettings
 
-ATTENTION, EXPERTS, FIRST_HEAD, LAST_HEAD = range(4)
-"""The kinds of step. The first and the last ring each compute a part of the head."""
+KIND_COUNT = 5
+ATTENTION, EXPERTS, LAST_EXPERTS, FIRST_HEAD, LAST_HEAD = range(KIND_COUNT)
+"""The kinds of step. LAST_EXPERTS ends a stage's layers. The first and the last ring share the head."""
 FIRST_RING_SHARD_COUNT = HEAD_SHARD_COUNT // 2
 GROUP_SIZES = (2, 3)
 DELAY_COUNT = 8
@@ -40,6 +42,8 @@ MAX_CONTEXT_COUNT = 16
 """Schedules and times cover contexts of up to 7,680 tokens, which exceeds what two rings of `lumara` hold."""
 DETOUR_FACTOR = 2.0
 """How much longer a layer takes when a pair exchanges over the next ring."""
+_SAMPLE_STAGE = [ATTENTION, EXPERTS, ATTENTION, EXPERTS, ATTENTION, LAST_EXPERTS]
+"""Enough steps for the members to reach their steady phases."""
 
 
 class Transfer(NamedTuple):
@@ -89,6 +93,8 @@ class GroupModel:
         """[size - 2, delay index, context length / context_step]"""
         self.pair_link_s = 0.0
         """The longest time for which one layer of a pair occupies their link."""
+        self.last_exchange_s = self._head_s = 0.0
+        """For a pair on a median link: a stage's time beyond that of its steady layers, and the head's."""
         self._schedules: dict[tuple[int, int, int, bool], list[MemberSchedule]] = {}
         for size in GROUP_SIZES if has_schedules else GROUP_SIZES[:1]:
             self._optimize_size(size, has_schedules)
@@ -115,8 +121,7 @@ class GroupModel:
 
     def get_fixed_time(self) -> float:
         """Return the time that a token spends outside its layers: in the head, and between the rings."""
-        head_s = self._costs.get_duration(self._costs.get_head_work(1 / 4))
-        return head_s + self._typical_delay_s + 2 * self.ring_delay_s
+        return self._head_s + 2 * self.ring_delay_s
 
     def get_typical_token_time(self, size: int = 2, context_length: int = TYPICAL_CONTEXT_LENGTH) -> float:
         """Return the token time of groups of size on a median link."""
@@ -131,12 +136,17 @@ class GroupModel:
 
     def _optimize_size(self, size: int, has_schedules: bool) -> None:
         search = LayerSearch(size, self._costs.shape, self._service)
+        has_overlap, typical_index = self._service.overlap, self.get_delay_index(self._typical_delay_s)
+        last_search = LastStepSearch(size, list_expert_counts(size, self._costs.shape.top_k, has_overlap))
+        # Three members would repeat half of the shards, which cost the host more than any other unit.
+        head_counts = list_unit_counts(size, FIRST_RING_SHARD_COUNT, False, has_overlap and size == 2)
+        head_search = LastStepSearch(size, head_counts)
         piece_s = self._costs.get_transmission_time(self._costs.state_bytes / 2)
         for delay_index, context_index in np.ndindex(DELAY_COUNT, self._context_count):
             steps = self._create_steps(size)
             position, delay_s = context_index * self.context_step, self.delays.item(delay_index) + piece_s
             time_s, (attention, experts), layer_steps = search.find_solution(
-                steps[:, :FIRST_HEAD], (delay_index, context_index), position, delay_s
+                steps[:, :LAST_EXPERTS], (delay_index, context_index), position, delay_s
             )
             link_s = (
                 self._costs.get_transmission_time(_count_link_bytes(layer_steps)) if has_schedules else 0.0
@@ -144,13 +154,22 @@ class GroupModel:
             if size == 2:
                 self.pair_link_s = max(self.pair_link_s, link_s)
             self.layer_times[size - 2, delay_index, context_index] = max(time_s, link_s)
-            steps[:, :FIRST_HEAD] = layer_steps
+            steps[:, :LAST_EXPERTS] = layer_steps
+            stage_s, last_experts = last_search.find_solution(steps[:, _SAMPLE_STAGE], position, delay_s)
+            half_head = steps[:, [FIRST_HEAD]]
+            half_head["input_s"] /= 2
+            head_s, head = head_search.find_solution(half_head, 0, self.delays.item(delay_index))
+            if (size, delay_index, context_index) == (2, typical_index, 0):
+                self.last_exchange_s = max(stage_s - time_s * len(_SAMPLE_STAGE) / 2, 0.0) + piece_s
+                self._head_s = head_s
+            padding = np.full((size, FIRST_RING_SHARD_COUNT), SKIPPED, np.int8)
             for is_reversed in (False, True) if has_schedules else ():
                 portions = [
                     assign_units(size, attention),
                     assign_units(size, experts)[:, :: -1 if is_reversed else 1],
-                    _assign_head_shards(size, 0, FIRST_RING_SHARD_COUNT),
-                    _assign_head_shards(size, FIRST_RING_SHARD_COUNT, HEAD_SHARD_COUNT),
+                    assign_units(size, last_experts)[:, :: -1 if is_reversed else 1],
+                    np.hstack([assign_units(size, head), padding]),
+                    np.hstack([padding, assign_units(size, head)]),
                 ]
                 self._schedules[size, delay_index, context_index, is_reversed] = [
                     _create_schedule(steps[member].copy(), portions, member) for member in range(size)
@@ -158,8 +177,8 @@ class GroupModel:
 
     def _create_steps(self, size: int) -> Steps:
         costs = self._costs
-        steps = np.zeros((size, 4), STEP_DTYPE)
-        attention, experts, head = steps[:, ATTENTION], steps[:, EXPERTS], steps[:, FIRST_HEAD:]
+        steps = np.zeros((size, KIND_COUNT), STEP_DTYPE)
+        attention, experts, head = steps[:, ATTENTION], steps[:, EXPERTS:FIRST_HEAD], steps[:, FIRST_HEAD:]
         attention["input_s"] = costs.get_duration(costs.get_projection_work("query", "key", "value"))
         attention["kv_input_s"] = costs.get_duration(costs.get_projection_work("key", "value"))
         attention["output_s"] = costs.get_duration(costs.get_projection_work("output"))
@@ -171,7 +190,8 @@ class GroupModel:
         attention["router_s"] = costs.get_duration(costs.get_preview_work())
         attention["row_bytes"], attention["preview_bytes"] = costs.kv_row_bytes, 4 * costs.shape.expert_count
         steps[:, :FIRST_HEAD]["state_bytes"] = costs.state_bytes
-        head["input_s"], head["fractions"] = costs.get_duration(costs.get_head_work()), get_fractions([1.0])
+        head["input_s"] = costs.get_duration(costs.get_head_work())
+        steps["fractions"] = get_fractions([1.0])
         return steps
 
 
@@ -183,15 +203,15 @@ def _count_link_bytes(layer_steps: Steps) -> float:
     return COPY_COUNT * float((state_bytes + row_bytes).sum(axis=-1).max())
 
 
-def _assign_head_shards(size: int, first_shard: int, end_shard: int) -> NDArray[np.int8]:
-    """The ends of three members get a quarter each, because their candidates cross two links."""
-    count = end_shard - first_shard
-    half, quarter = count // 2, count // 4
-    counts: UnitCounts = (
-        (half, 0, count - half) if size == 2 else (count - 2 * quarter, 0, quarter, 0, 0, quarter)
-    )
-    padding = ((0, 0), (first_shard, HEAD_SHARD_COUNT - end_shard))
-    return np.pad(assign_units(size, counts), padding, constant_values=SKIPPED)
+def list_sampled_shards(size: int, member: int, ring: int) -> range:
+    """Return a member's shards of the head in a run that samples, whose logits leave without an exchange.
+
+    The ends of three members get a quarter each, because their logits cross two links.
+    """
+    quarters = (0, 2, 4) if size == 2 else (0, 1, 3, 4)
+    first, end = (FIRST_RING_SHARD_COUNT * quarter // 4 for quarter in quarters[member : member + 2])
+    offset = FIRST_RING_SHARD_COUNT if ring else 0
+    return range(offset + first, offset + end)
 
 
 def _create_schedule(steps: Steps, portions: list[NDArray[np.int8]], member: int) -> MemberSchedule:

@@ -1,4 +1,4 @@
-"""The search for the units and the pieces with which a group computes a layer in the least time."""
+"""The search for the units and the pieces with which a group computes a layer or a stage's end soonest."""
 
 from itertools import product
 from typing import NamedTuple
@@ -7,7 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.orbit.geometry import FloatArray
-from orbitmesh.placement.bands.step_timing import LEADING_FRACTION, PIECE_COUNT, Steps, optimize_layer
+from orbitmesh.placement.bands.step_timing import (
+    LEADING_FRACTION,
+    PIECE_COUNT,
+    Steps,
+    optimize_last_step,
+    optimize_layer,
+)
 from orbitmesh.placement.bands.units import (
     UnitCounts,
     assign_units,
@@ -84,6 +90,18 @@ class LayerSearch:
             unit_counts = [item.unit_counts[index] for item, index in zip(descent, choices[0], strict=True)]
             solutions.append(LayerSolution(time_s, unit_counts, result))
         return min(solutions, key=lambda solution: solution.time_s)
+
+
+class LastStepSearch:
+    """For a step whose result leaves the group, so that no next step hides its exchange."""
+
+    def __init__(self, size: int, unit_counts: list[UnitCounts]) -> None:
+        self._candidates = _create_candidates(size, unit_counts, get_fractions([1.0]))
+
+    def find_solution(self, steps: Steps, position: int, delay_s: float) -> tuple[float, UnitCounts]:
+        """Return when all members have the result of steps [member, step in order], and the last cut."""
+        time_s, index = optimize_last_step(steps.copy(), self._candidates.shares, position, delay_s)
+        return time_s, self._candidates.unit_counts[index]
 
 
 def get_fractions(sizes: list[float]) -> FloatArray:

@@ -66,6 +66,7 @@ STEP_DTYPE: Final = np.dtype(
     align=True,
 )
 _FRACTION_TOLERANCE: Final = 1e-9
+_TIME_TOLERANCE_S: Final = 1e-7
 _WARM_UP_LAYER_COUNT = 3
 _TIMED_LAYER_COUNT = 4
 
@@ -139,39 +140,71 @@ def schedule_step(
 
 
 @compile_cached
+def _advance_group(
+    steps: Steps, kind: int, position: int, delay_s: float, free_times: FloatArray, input_times: FloatArray
+) -> None:
+    """Advance each member's free time and the arrival times of its input by one step.
+
+    steps is [member, kind], and the input has the pieces of the kind before, in a cycle.
+    """
+    size = len(steps)
+    ready_times = view_memory(
+        allocate_stack(8 * size * KEPT * FRAME_COUNT), (size, KEPT, FRAME_COUNT), np.float64
+    )
+    for member in range(size):
+        free_times[member] = schedule_step(
+            steps[member, kind],
+            position,
+            free_times[member],
+            input_times[member],
+            steps[member, kind - 1].fractions[:],
+            ready_times[member],
+        )
+    for member in range(size):
+        borrowed_s = get_borrowed_time(steps[member, kind], position)
+        start_time = ready_times[1 - member, SHARED, 0] + delay_s + borrowed_s if borrowed_s else -np.inf
+        for piece in range(PIECE_COUNT):
+            time = start_time
+            for source in range(size):
+                hop_count = abs(source - member)
+                if hop_count:
+                    time = max(time, ready_times[source, SHARED, 1 + piece] + hop_count * delay_s)
+                if hop_count == 1:
+                    time = max(time, ready_times[source, FOR_HUB, 1 + piece] + delay_s)
+            input_times[member, piece] = time
+
+
+@compile_cached
 def estimate_layer_time(steps: Steps, position: int, delay_s: float) -> float:
     """Return the steady time of a layer. steps is [member, attention then experts]."""
-    size, start_time = len(steps), 0.0
-    free_times, input_times = np.zeros(size), np.zeros((size, PIECE_COUNT))
-    ready_times = np.empty((size, KEPT, FRAME_COUNT))
+    start_time, free_times, input_times = 0.0, np.zeros(len(steps)), np.zeros((len(steps), PIECE_COUNT))
     for layer in range(_WARM_UP_LAYER_COUNT + _TIMED_LAYER_COUNT):
         if layer == _WARM_UP_LAYER_COUNT:
             start_time = free_times.mean()
         for kind in range(2):
-            for member in range(size):
-                free_times[member] = schedule_step(
-                    steps[member, kind],
-                    position,
-                    free_times[member],
-                    input_times[member],
-                    steps[member, 1 - kind].fractions[:],
-                    ready_times[member],
-                )
-            for member in range(size):
-                borrowed_s = get_borrowed_time(steps[member, kind], position)
-                borrowed_end_time = (
-                    ready_times[1 - member, SHARED, 0] + delay_s + borrowed_s if borrowed_s else -np.inf
-                )
-                for piece in range(PIECE_COUNT):
-                    time = borrowed_end_time
-                    for source in range(size):
-                        hop_count = abs(source - member)
-                        if hop_count:
-                            time = max(time, ready_times[source, SHARED, 1 + piece] + hop_count * delay_s)
-                        if hop_count == 1:
-                            time = max(time, ready_times[source, FOR_HUB, 1 + piece] + delay_s)
-                    input_times[member, piece] = time
+            _advance_group(steps, kind, position, delay_s, free_times, input_times)
     return float(free_times.mean() - start_time) / _TIMED_LAYER_COUNT
+
+
+@compile_cached
+def optimize_last_step(steps: Steps, shares: FloatArray, position: int, delay_s: float) -> tuple[float, int]:
+    """Return the earliest time at which all members have the result of steps, and the last one's candidate.
+
+    steps is [member, step in order], and shares is [candidate, member, portion].
+    """
+    last, best = steps.shape[1] - 1, (np.inf, 0)
+    free_times, input_times = np.zeros(len(steps)), np.zeros((len(steps), PIECE_COUNT))
+    for kind in range(last):
+        _advance_group(steps, kind, position, delay_s, free_times, input_times)
+    for index in range(len(shares)):
+        for member in range(len(steps)):
+            steps[member, last].shares[:] = shares[index, member, :PORTION_COUNT]
+        end_times, arrival_times = free_times.copy(), input_times.copy()
+        _advance_group(steps, last, position, delay_s, end_times, arrival_times)
+        time = max(end_times.max(), arrival_times.max())
+        if time < best[0] - _TIME_TOLERANCE_S:
+            best = (time, index)
+    return best
 
 
 @compile_cached
@@ -200,7 +233,7 @@ def optimize_layer(
                     if _get_longest_work_time(steps, position) >= best_s:
                         continue
                     time_s = estimate_layer_time(steps, position, delay_s)
-                    if time_s < best_s - 1e-7:
+                    if time_s < best_s - _TIME_TOLERANCE_S:
                         choices, best_s, is_improved = trial, time_s, True
     _apply_choices(steps, shares, fractions, choices)
     return best_s, choices

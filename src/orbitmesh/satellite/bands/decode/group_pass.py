@@ -17,9 +17,11 @@ from orbitmesh.satellite.kv.kv_cache import StreamRows
 
 ATTENTION: Final = group_model.ATTENTION
 EXPERTS: Final = group_model.EXPERTS
+LAST_EXPERTS: Final = group_model.LAST_EXPERTS
 FIRST_HEAD: Final = group_model.FIRST_HEAD
 LAST_HEAD: Final = group_model.LAST_HEAD
 REJECT: Final = step_loan.REJECT
+_STEP_NAMES: Final = ("attention", "expert", "expert", "output head", "output head")
 
 
 class GroupPass:
@@ -61,7 +63,7 @@ class GroupPass:
         self._head_step = head_step
         self._head_kind: int = LAST_HEAD if ring else FIRST_HEAD
         self._early_steps = exchange.list_early_steps(memory)
-        memory.assign_work(self.step, self._head_kind, self.group, schedule, stream)
+        memory.assign_work(self.step, end_step, self._head_kind, self.group, schedule, stream)
         exchange.add_pass(memory)
 
     def list_adjacent_members(self) -> list[int]:
@@ -106,7 +108,7 @@ class GroupPass:
             self.trace += self._list_entries()
         self.step = memory.step
         if memory.has_overflowed:
-            raise NumericRangeError(("attention", "expert", "output head", "output head")[self._get_kind()])
+            raise NumericRangeError(_STEP_NAMES[self._get_kind()])
         self._exchange.send_shares(memory)
         if memory.is_step_started and self.step in self._early_steps:
             self._early_steps = [step for step in self._early_steps if step > self.step]
@@ -133,12 +135,14 @@ class GroupPass:
     def _get_kind(self) -> int:
         if self.step == self._head_step:
             return self._head_kind
-        return ATTENTION if self.step % 2 else EXPERTS
+        if self.step % 2:
+            return ATTENTION
+        return LAST_EXPERTS if self.step + 2 >= self.end_step else EXPERTS
 
     def _list_entries(self) -> list[TraceEntry]:
         """Each share's header names its authors, and the epoch of the plan in which they computed it."""
         kind, layer = self._get_kind(), steps.get_step_layer(self.step)
-        if kind == EXPERTS:
+        if kind in (EXPERTS, LAST_EXPERTS):
             blocks = [f"expert-{expert}" for expert in self.memory.list_chosen_experts(layer)]
         else:
             blocks = ["attention" if kind == ATTENTION else "head"]

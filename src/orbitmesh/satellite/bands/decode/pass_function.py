@@ -11,7 +11,7 @@ import numpy as np
 from orbitmesh.model.kernels.arithmetic import Block, FixedArray, FloatArray, compile_inline, compile_kernel
 from orbitmesh.model.kernels.operations import PARAMETER_DTYPE
 from orbitmesh.model.kernels.simd import view_as_readonly
-from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
+from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS, KIND_COUNT, LAST_EXPERTS
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT, STEP_DTYPE, get_borrowed_time
 from orbitmesh.pointers import prefetch_line, prefetch_range, view_memory
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_FIELDS, OUTBOX_SIZE, REJECT, STOP
@@ -30,7 +30,6 @@ from orbitmesh.satellite.bands.decode.step_compute import compute_borrowed_group
 
 INBOX_SIZE: Final = 4
 """The hub of three members gets two shares from each end."""
-KIND_COUNT: Final = 4
 MAX_TRANSFER_COUNT: Final = 2
 SCHEDULE_DTYPE: Final = np.dtype(
     [
@@ -53,6 +52,7 @@ PASS_DTYPE: Final = np.dtype(
         ("last_share_time", np.float64),
         # The pass. Arrays are addresses.
         ("head_kind", np.int64),
+        ("end_step", np.int64),  # One after the stage's last step, which may be the head.
         ("row_capacity", np.int64),
         ("schedule", np.int64),
         ("layer_rows", np.int64),  # For each layer, the addresses of its rows and of its page table.
@@ -148,7 +148,9 @@ def _view_previews(record: Any) -> FloatArray:
 def _get_kind(record: Any) -> int:
     if record.step > 2 * record.layer_count:
         return int(record.head_kind)
-    return ATTENTION if record.step % 2 else EXPERTS
+    if record.step % 2:
+        return ATTENTION
+    return LAST_EXPERTS if record.step + 2 >= record.end_step else EXPERTS
 
 
 @compile_inline

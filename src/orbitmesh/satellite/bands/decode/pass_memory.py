@@ -38,7 +38,7 @@ _LIMITS_OFFSET: Final[int] = _FIELDS["wake_time"][1]
 _pack_limits: Final = _create_struct("wake_time", "deadline", "free_time", "stop_step").pack_into
 _PASS_OFFSET: Final[int] = _FIELDS["head_kind"][1]
 _pack_pass: Final = _create_struct(
-    "head_kind", "row_capacity", "schedule", "layer_rows", "gates", "slots", "inbox"
+    "head_kind", "end_step", "row_capacity", "schedule", "layer_rows", "gates", "slots", "inbox"
 ).pack_into
 _OUTBOX_OFFSET: Final[int] = _FIELDS["outbox"][1]
 _SIDES_OFFSET: Final[int] = _FIELDS["outbox_sides"][1]
@@ -187,6 +187,7 @@ class PassMemory:
     def assign_work(
         self,
         first_step: int,
+        end_step: int,
         head_kind: int,
         group: tuple[int, ...],
         schedule: MemberSchedule,
@@ -207,6 +208,7 @@ class PassMemory:
             data,
             _PASS_OFFSET,
             head_kind,
+            end_step,
             stream.capacity,
             kernels.get_schedule_address(schedule, member),
             address + _ROWS_OFFSET,

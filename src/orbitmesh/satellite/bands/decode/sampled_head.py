@@ -1,6 +1,6 @@
 """The split head of a run that samples: all logits travel to each member of the first ring's group.
 
-The members divide the shards as for a greedy run. Each sends its logits directly, in place of the exchange
+The members divide the shards without an overlap. Each sends its logits directly, in place of the exchange
 and the candidate, so they cross the same links. Shards that are overdue are computed again by the receiver.
 """
 
@@ -13,7 +13,7 @@ import numpy as np
 from orbitmesh.model.kernels.arithmetic import Block
 from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT
 from orbitmesh.model.sampling import TokenChoice
-from orbitmesh.placement.bands.group_model import FIRST_HEAD, LAST_HEAD
+from orbitmesh.placement.bands.group_model import list_sampled_shards
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import HeadLogits
 from orbitmesh.protocol.streams import StreamError, TraceEntry
@@ -57,8 +57,8 @@ class SampledHead:
 
     def compute_own_logits(self, current: GroupPass) -> tuple[list[HeadLogits], float]:
         """Return the logits of this member's shards, and their board time. Raises NumericRangeError."""
-        portions = current.schedule.steps["portions"][LAST_HEAD if current.ring else FIRST_HEAD]
-        return self._compute_logits(current, np.flatnonzero(portions >= 0).tolist())
+        shards = list_sampled_shards(len(current.group), current.group.index(self._node_id), current.ring)
+        return self._compute_logits(current, shards)
 
     def compute_missing_logits(self, current: GroupPass) -> float:
         """Return the board time. Raises NumericRangeError."""

@@ -14,6 +14,7 @@ from orbitmesh.model.kernels.arithmetic import (
 )
 from orbitmesh.model.kernels.operations import (
     EXPERT_SLICE_COUNT,
+    HEAD_SHARD_COUNT,
     Parameters,
     add_group_output,
     attend_groups,
@@ -25,7 +26,7 @@ from orbitmesh.model.kernels.operations import (
     run_router,
 )
 from orbitmesh.model.kernels.simd import view_as_readonly
-from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
+from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS, LAST_EXPERTS
 from orbitmesh.placement.bands.step_timing import (
     DEFERRED,
     FRAME_COUNT,
@@ -254,12 +255,14 @@ def _compute_experts(
 @compile_inline
 def _compute_head(parameters: Parameters, block: Block, step: Any, slots: FixedArray) -> bool:
     state = view_as_readonly(get_sum_matrix(parameters[0], slots[STATE_SLOT]))
-    first = 0
-    while step.portions[first] < 0:
-        first += 1
-    logit, token_id = run_head(parameters, block, state, first, _find_range_end(step, first, True))
-    offer_token(slots[SHARED], logit, token_id)
-    return token_id >= 0
+    is_valid = True
+    for first in range(HEAD_SHARD_COUNT):
+        portion = step.portions[first]
+        if portion >= 0 and not (first and step.portions[first - 1] == portion):
+            logit, token_id = run_head(parameters, block, state, first, _find_range_end(step, first, True))
+            offer_token(slots[portion], logit, token_id)
+            is_valid &= token_id >= 0
+    return is_valid
 
 
 @compile_kernel
@@ -293,7 +296,8 @@ def run_step(
         for index in range(len(state) if step.unit_masks[portion] else 0):
             slots[portion, index] = state[index] if index < HEADER_WORD_COUNT else 0
         slots[portion, UNIT_MASK] = step.unit_masks[portion]
-    if kind != EXPERTS:
+    is_experts = kind in (EXPERTS, LAST_EXPERTS)
+    if not is_experts:
         for index in range(len(state)):
             slots[LAYER_INPUT_SLOT, index] = state[index]
     block_index = 1 + layer * (2 + model.expert_count)
@@ -302,11 +306,13 @@ def run_step(
         is_valid = _compute_attention(
             parameters, frequencies, block, previews[layer], step, slots, rows, page_table
         )
-    elif kind == EXPERTS:
+    elif is_experts:
         is_valid = _compute_experts(parameters, weights, offsets[block_index + 1 :], step, slots, gates)
     else:
         is_valid = _compute_head(parameters, block, step, slots)
-    input_fractions = steps[ATTENTION if kind == EXPERTS else EXPERTS].fractions[:]
+    input_fractions = steps[
+        ATTENTION if is_experts else EXPERTS if kind == ATTENTION else LAST_EXPERTS
+    ].fractions[:]
     ready_times = view_memory(allocate_stack(8 * KEPT * FRAME_COUNT), (KEPT, FRAME_COUNT), np.float64)
     end_time = schedule_step(step, state[POSITION], free_time, get_times(state), input_fractions, ready_times)
     for portion in range(KEPT):
