@@ -28,13 +28,15 @@ from orbitmesh.model.kernels.arithmetic import (
     pad_to_tiles,
 )
 from orbitmesh.model.kernels.simd import LANE_COUNT, broadcast_scalar, load_lanes, load_vector, store_vector
-from orbitmesh.pointers import allocate_stack, view_memory
+from orbitmesh.pointers import allocate_stack, prefetch_range, view_memory
 
 EXPERT_SLICE_COUNT: Final = 16
 """Each slice is rounded to fixed point by itself, so this number is part of the arithmetic."""
 HEAD_SHARD_COUNT: Final = 32
 PAGE_ROW_COUNT: Final = 16
 """The positions of a page, the unit in which streams share KV rows."""
+MAX_PREFETCH_BYTES: Final = 256
+"""Of each KV row. The CPU prefetches the rest of a longer row by itself."""
 MAX_STACK_SCORE_COUNT: Final = 4096
 """Temporary arrays are on the stack, because malloc misses the caches in a process that has just woken up.
 The scores of a longer context could overflow it."""
@@ -145,6 +147,13 @@ def _view_page_owner(rows: FloatArray, page_table: int, position: int) -> FloatA
 
 
 @compile_inline
+def _prefetch_row(rows: FloatArray, page_table: int, position: int, row_bytes: int) -> None:
+    """After a sleep, no row is in the caches, and the CPU does not foresee reads of only the keys."""
+    address = np.int64(_view_page_owner(rows, page_table, position).ctypes.data) + position * row_bytes
+    prefetch_range(int(address), min(row_bytes, MAX_PREFETCH_BYTES))
+
+
+@compile_inline
 def attend_head(
     head: FloatArray,
     rows: FloatArray,
@@ -163,6 +172,7 @@ def attend_head(
     maximum, weight_sum = broadcast_scalar(-np.inf), broadcast_scalar(0.0)
     for position in range(len(scores)):
         owner, offset = _view_page_owner(rows, page_table, position), position * stride + first_group
+        _prefetch_row(rows, page_table, min(position + PAGE_ROW_COUNT, len(scores) - 1), 4 * stride)
         score = broadcast_scalar(0.0)
         for index in range(0, head_size, 2):
             first_key = load_lanes(owner, offset + index * group_count, lane_count)
