@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
-from math import inf
+from math import inf, nextafter
 from typing import Final
 
 from msgspec.structs import replace
@@ -93,6 +93,8 @@ class PassOutput:
         self._held = held
         self.replica_writes: Final = ReplicaWrites(environment, context, network, held)
         self._token_log: Final = TokenLog(environment, network, held)
+        self._handoff_priority = -inf
+        """Of the last handoff. Two passes that leave at one instant keep their order in the next ring."""
         self._layer_count: int = context.model.shape.layer_count
         self.head_step: int = steps.get_step_count(self._layer_count) - 1
         self.embedding_s: float = context.costs.get_duration(context.costs.get_embedding_work(1))
@@ -140,6 +142,7 @@ class PassOutput:
     def send_state(self, run: DecodeRun, current: GroupPass, route: Route) -> None:
         """Hand the pass to the next ring. After the last layer, that is the first ring's part of the head."""
         is_trailing = current.handoff.is_trailing and current.step < self.head_step
+        self._handoff_priority = max(self._environment.now, nextafter(self._handoff_priority, inf))
         handoff = GroupHandoff(
             current.run_id,
             route,
@@ -148,7 +151,7 @@ class PassOutput:
             current.handoff.token_id,
             current.step,
             current.memory.get_state(),
-            inf if is_trailing and run.priority == inf else self._environment.now,
+            inf if is_trailing and run.priority == inf else self._handoff_priority,
             current.trace,
             is_trailing=is_trailing,
         )
