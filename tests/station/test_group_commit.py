@@ -3,22 +3,27 @@
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.station.streams.usage_records import PENDING_PREFIX
-from tests.station.test_settler import write_pending_usage
+from tests.station.test_settler import read_settled_counts, write_pending_usage
 from tests.support.stream_cluster import FakeStation, StreamCluster
 
 
 @pytest.mark.parametrize(
-    ("rate", "cluster_stream_count", "max_wait_s", "max_request_rate"),
-    [(200, 400, 0.002, 200), (1350, 400, 0.025, 42), (200, 2200, 0.025, 42)],
+    ("rate", "cluster_stream_count", "max_wait_s", "max_request_rate", "workers"),
+    [
+        (200, 400, 0.002, 200, ()),
+        (1350, 400, 0.025, 42, ()),
+        (200, 2200, 0.025, 42, ()),
+        (250, 400, 0.025, 42, (9,)),
+    ],
 )
-def test_wait_and_request_rate(rate, cluster_stream_count, max_wait_s, max_request_rate):
+def test_wait_and_request_rate(rate, cluster_stream_count, max_wait_s, max_request_rate, workers):
     cluster = StreamCluster()
+    cluster.workers = workers
     holder = FakeStation(cluster, 1)
     cluster.run_for(0.5)
     write_pending_usage(cluster, cluster_stream_count, 1)
     cluster.run_for(4)
-    assert cluster.read_keys(PENDING_PREFIX) == []
+    assert read_settled_counts(cluster) == (cluster_stream_count, cluster_stream_count)
     holder.is_running, committer = False, FakeStation(cluster, 2).streams._committer
     waits = []
 

@@ -50,6 +50,7 @@ class StreamCluster:
         self.now = 0.0
         self.random = Random(seed)
         self.retention_s = retention_s
+        self.workers = ()
         self.time_scale = time_scale
         self.store = SqliteStore(":memory:")
         self.reply_token_ids = list(REPLY.encode())
@@ -132,7 +133,9 @@ class FakeStation:
         names = cluster.satellite_names
         context = SimpleNamespace(
             model_identity=identity,
-            nodes=SimpleNamespace(satellites=range(len(names)), get_name=names.__getitem__),
+            nodes=SimpleNamespace(
+                satellites=range(len(names)), workers=cluster.workers, get_name=names.__getitem__
+            ),
             model=SimpleNamespace(
                 eos_token_ids=(eos_token_id, *own_eos_ids), configured_eos_token_ids=(eos_token_id,)
             ),
@@ -164,9 +167,6 @@ class FakeStation:
             station = self.cluster.stations[node_id]
             handler = station._message_handlers[type(message)]
             station.call_at(station.now + delay_s, handler, self.node_id, message)
-
-    def list_siblings(self):
-        return []
 
     def send_to_stations(self, message):
         for node_id in self.cluster.stations.keys() - {self.node_id}:

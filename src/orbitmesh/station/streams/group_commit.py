@@ -13,8 +13,10 @@ MIN_COALESCING_INTERVAL_S = 0.002
 MAX_COALESCING_INTERVAL_S = 0.025
 LOW_TRANSACTION_RATE = 250.0
 """Per second. Above it, a request per transaction delays a station's tokens more than groups do."""
+LARGE_FLEET_TRANSACTION_RATE = 50.0
+"""Replaces it where stations have workers. Each process then sends at most 60 requests/s, or 0.2 cores."""
 LOW_CLUSTER_STREAM_COUNT = 600
-"""Above it, the same holds for the store (journal/store-throughput.md)."""
+"""Above it, groups delay tokens less than the store would (journal/store-throughput.md)."""
 RATE_WINDOW_S = 2.0
 MAX_GROUP_SIZE = 64
 RETRY_DELAY_S = 0.2
@@ -27,12 +29,13 @@ STORE_UNAVAILABLE = StreamError(
 )
 
 
-def get_coalescing_interval(transaction_rate: float, cluster_stream_count: int) -> float:
+def get_coalescing_interval(rate_load: float, cluster_stream_count: int) -> float:
     """Return the least time between a station's requests, which a group adds to a token's gap at most.
 
+    rate_load is its rate of transactions as a multiple of the low one.
     Above a low load it grows with the square of the load, so that the rate of requests falls.
     """
-    load = max(1.0, transaction_rate / LOW_TRANSACTION_RATE, cluster_stream_count / LOW_CLUSTER_STREAM_COUNT)
+    load = max(1.0, rate_load, cluster_stream_count / LOW_CLUSTER_STREAM_COUNT)
     return min(MAX_COALESCING_INTERVAL_S, MIN_COALESCING_INTERVAL_S * load**2)
 
 
@@ -49,8 +52,9 @@ class GroupCommitter:
     A transaction after an idle time of get_coalescing_interval is sent at once.
     """
 
-    def __init__(self, environment: Environment) -> None:
+    def __init__(self, environment: Environment, has_workers: bool) -> None:
         self._environment = environment
+        self._low_transaction_rate = LARGE_FLEET_TRANSACTION_RATE if has_workers else LOW_TRANSACTION_RATE
         self._deadlines: dict[_Operation, float] = {}
         self._group: list[_Operation] = []
         self._flushed_at = -math.inf
@@ -59,8 +63,6 @@ class GroupCommitter:
         self._transaction_rate = 0.0
         """A moving average as of _flushed_at."""
         self._cluster_stream_count = 0
-        self.count_processes: Callable[[], int] = lambda: 1
-        """Returns those that share the station's streams. More of them must not mean more requests."""
         self.request_count = 0
         self.failed_request_count = 0
 
@@ -107,8 +109,8 @@ class GroupCommitter:
 
     def _enqueue_operations(self, operations: list[_Operation]) -> None:
         if not self._group:
-            station_rate = self._transaction_rate * self.count_processes()
-            interval_s = get_coalescing_interval(station_rate, self._cluster_stream_count)
+            rate_load = self._transaction_rate / self._low_transaction_rate
+            interval_s = get_coalescing_interval(rate_load, self._cluster_stream_count)
             flush_time = max(self._environment.now, self._flushed_at + interval_s)
             self._environment.call_at(flush_time, self._flush_group)
         self._group += operations

@@ -71,7 +71,6 @@ class StreamManager:
             environment, context, tokenizer, generator, accounts, clocks, claims, IdleTimeoutTable(network)
         )
         self._committer = self._services.committer
-        self._committer.count_processes = lambda: 1 + len(network.list_siblings())
         self._streams: dict[str, ActiveStream] = {}
         self._migration_callbacks: dict[str, list[CompletionCallback]] = {}
         if maintains_store:
