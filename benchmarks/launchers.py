@@ -36,17 +36,21 @@ def run_host(scenario, options, log_path):
 
 
 def wait_for_hosts(pids, log_paths):
-    deadline = time.monotonic() + START_TIMEOUT_S
-    for pid, path in zip(pids, log_paths, strict=True):
-        try:
-            while "\nready: " not in "\n" + path.read_text():
-                has_exited = os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
-                if has_exited or time.monotonic() > deadline:
-                    sys.exit(1)
-                time.sleep(0.1)
-        except BaseException:
+    """Exit as soon as any launcher has, because the others would wait for it until START_TIMEOUT_S."""
+    deadline, awaited = time.monotonic() + START_TIMEOUT_S, dict(zip(pids, log_paths, strict=True))
+    try:
+        while awaited := {
+            pid: path for pid, path in awaited.items() if "\nready: " not in "\n" + path.read_text()
+        }:
+            flags = os.WEXITED | os.WNOHANG | os.WNOWAIT
+            exited = {pid: path for pid, path in awaited.items() if os.waitid(os.P_PID, pid, flags)}
+            if exited or time.monotonic() > deadline:
+                awaited = exited or awaited
+                sys.exit(1)
+            time.sleep(0.1)
+    finally:
+        for path in awaited.values():
             print(f"{path.stem} did not start:\n{path.read_text()[-2000:]}", file=sys.stderr)
-            raise
 
 
 @contextmanager
