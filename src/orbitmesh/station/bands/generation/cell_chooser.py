@@ -16,9 +16,10 @@ from orbitmesh.station.bands.scheduler.fleet_view import REFRESH_INTERVAL_S
 
 NEAREST_COUNT = 2
 """The less loaded of two random cells would balance as well, over routes of three times the length."""
-MAX_LOAD_FACTOR = 1.1
-"""A cell with more than this multiple of the mean stream count gets no new sessions, to protect its hosts."""
-MAX_CACHED_LOAD_FACTOR = 1.25
+MAX_LOAD_FACTOR = 1.0
+"""A cell with more than this multiple of the mean stream count gets no new sessions. The busiest stations'
+cells stay at the limit, and 10% more streams leave a cell a quarter fewer pipelines."""
+MAX_CACHED_LOAD_FACTOR = 1.1
 """The same for a prompt whose prefix it caches. The difference keeps a session's turns in one cell."""
 LOAD_SLACK = 16
 """Streams beyond those limits, so that they do not apply to an idle fleet."""
