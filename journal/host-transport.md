@@ -128,5 +128,5 @@ Measured on real processes with `benchmarks.cell_load --band-count 3 --duration 
 | Before | 48.9 ms | 84.5 | 479 / 998 ms | 31 | 196 ms |
 | After | 37.1 ms | 85.2 | 475 / 889 ms | 19 | 214 ms |
 
-Both were host-limited, and 37 ms is above the 33 that 50 hosts allow. **The whole cell of 17 bands has no result.** Its one run was not ready after 290 s, and
+Both were host-limited, and 37 ms is above the 33 that 50 hosts allow. [Later runs](relay-slack.md#one-cell-of-lumara-10x) on quieter cores needed 21 to 22. **The whole cell of 17 bands has no result.** Its one run was not ready after 290 s, and
 its logs were lost. A second start with the same settings was ready after 51 s. The cause is not known.

@@ -54,6 +54,26 @@ I had predicted 12 to 14%. As [before](host-cost.md#one-wake-up-per-step), some 
 That run was saturated from 77 to 91 s, in both kinds of window, and four connections missed the 10 s promise. It began with a third more CPU for the same number of wake-ups,
 which suggests a slower host. The cause was not established. The recovery also raised the copies of the first interval.
 
+## Shorter paths of copies
+
+A reply to a copy looked up its route, replaced its timer and drew a random number per request. Both ends hashed the same token ids for every layer, and each written row
+read two more objects of its layer. d88a8d6 removes those. It has no run of its own.
+
+## One cell of lumara-10x
+
+`benchmarks.cell_load --band-count 3 --duration 80` at `time_scale` 1, with three new seeds. 7845ad2 ran at the same time as a copy without the two changes above, on 8 cores
+each, and they swapped cores in the second run. Every token was verified. All six runs were host-limited, and the first pair was sampled with `perf`.
+
+| Version | Satellites' CPU per token (ms) | p99 ITL (ms) | Mean first token, all requests (s) | p99 lateness (ms) |
+| --- | --- | --- | --- | --- |
+| Without | 20.6, 22.2, 21.9 | 556, 611, 524 | 7.7, 10.2, 9.0 | 27, 53, 21 |
+| With | 18.9, 22.0, 19.3 | 544, 605, 521 | 7.1, 9.7, 8.1 | 21, 41, 12 |
+
+The reports' median first token was worse with the changes in all three: 17.6, 18.6 and 5.5 s against 13.5, 12.4 and 3.2. It covers only the few requests after the warm-up.
+
+So the [earlier 37 ms](host-transport.md#remote-frames-in-the-wait-loop), at a p99 lateness of 214 ms, was probably that of a saturated host. Three bands have shorter routes
+than a cell's 17, and that case has no result. A wait on the socket and the timer takes 6.7% of these satellites' CPU outside the scheduler, against 3.2% for the timer alone in `lumara`.
+
 ## What did not help
 
 Microbenchmarks on shared cores, by each process's CPU time.
