@@ -62,6 +62,9 @@ POLE_COST: Final = 2.0
 """For each stream of a lane whose link ends now, falling to 0 for one that lasts as long as the lane."""
 THIRD_AVAILABILITY: Final = 0.8
 """The share of the time in which all links of a planned group of three work."""
+EXTENSION_SHARE: Final = 0.75
+"""A stream that joins a lane keeps it from ending, so this share of its cost is that of a new lane there.
+With the added cost alone, a badly placed lane would get new streams for ever (journal/token-tail.md)."""
 MAX_OPTION_COUNT: Final = 256
 
 # A base index's options, in half columns. Two lanes can share the idle column between them.
@@ -216,27 +219,27 @@ def find_slot(
         new_costs[start] += (
             column_costs[start] + 2 * pricing.board_price if delays[start] < np.inf else np.inf
         )
-    best = (np.inf, -1, ANY_BASE_INDEX)
+    best, total_cost = (np.inf, -1, ANY_BASE_INDEX), before[-1, -1]
     for index in range(len(lanes) + 1):
         cost, start, _ = _find_best_option(new_costs, before[index], after[index])
         if cost < best[0]:
             best = (cost, index, start)
         if index < len(lanes) and slot_counts[index] > 0 and delays[lanes[index].base_index] < np.inf:
-            joined = lanes[index : index + 1].copy()  # A record alone would not keep this array alive.
-            joined[0].context = max(joined[0].context, stream.context)
-            joined[0].remaining_s = max(joined[0].remaining_s, stream.remaining_s)
-            joined[0].stream_count += 1
-            costs = _price_base_indexes(pricing, layer_times, delays, link_ends_s, joined[0])
-            cost = (
-                _find_best_option(costs, before[index], after[index + 1])[0]
-                + column_costs[joined[0].base_index]
-            )
-            if not min(_find_adjacent_links(delays, joined[0].base_index)):
-                # The lane should end with its streams, so its free slot costs as much as new boards.
-                cost += 2 * pricing.board_price
+            base_index, left, right = lanes[index].base_index, before[index], after[index + 1]
+            loads = np.concatenate((streams, streams))  # A record alone would not keep this array alive.
+            loads[0].base_index = loads[1].base_index = base_index
+            loads[1].context = max(lanes[index].context, stream.context)
+            loads[1].remaining_s = max(lanes[index].remaining_s, stream.remaining_s)
+            loads[1].stream_count += lanes[index].stream_count
+            costs = _price_base_indexes(pricing, layer_times, delays, link_ends_s, loads[0])
+            alone_cost = _find_best_option(costs, left, right)[0] - (left + right).min()
+            costs = _price_base_indexes(pricing, layer_times, delays, link_ends_s, loads[1])
+            shared_cost = _find_best_option(costs, left, right)[0] - total_cost
+            cost = total_cost + column_costs[base_index] + (1 - EXTENSION_SHARE) * shared_cost
+            cost += EXTENSION_SHARE * (alone_cost + 2 * pricing.board_price)
             if cost < best[0]:
                 best = (cost, index, ANY_BASE_INDEX)
-    return best[0] - before[-1, -1] if best[1] >= 0 else np.inf, best[1], best[2]
+    return best[0] - total_cost if best[1] >= 0 else np.inf, best[1], best[2]
 
 
 @compile_cached
