@@ -74,7 +74,7 @@ def test_pass_on_a_lane_that_its_stream_has_left_is_canceled(stand_in, monkeypat
     def advance_in_next_band(generation):
         placement, lane = generation._placement, generation._placement.lane
         if lane.lane_id >= 0:
-            lane = Lane(-1, lane.band + offset // 2, shift_ids(lane.groups), ((), ()), lane.delay_index)
+            lane = Lane(-1, lane.band + offset // 2, shift_ids(lane.groups), ((), ()), lane.delay_indexes)
             generation._placement = replace(placement, lane=lane, holders=shift_ids(placement.holders))
         advance_phase(generation)
 

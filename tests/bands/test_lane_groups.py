@@ -25,7 +25,7 @@ class BandDriver(SchedulerDriver):
     def _create_stream(self, key, base_index, is_waiting):
         groups = tuple(tuple(ring[base_index : base_index + 2]) for ring in self.rings)
         holders = tuple(tuple(ring[max(base_index - 1, 0) : base_index + 3]) for ring in self.rings)
-        placement = Placement(Lane(key, 0, groups, ((), ()), 0), holders, (), 0, True)
+        placement = Placement(Lane(key, 0, groups, ((), ()), (0, 0)), holders, (), 0, True)
         ready_holders = None if is_waiting else holders[0] + holders[1]
         return StreamRequirements(key, 20, 60, 0, 0, -1, False, ready_holders, placement, "key")
 

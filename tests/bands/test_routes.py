@@ -7,7 +7,7 @@ from orbitmesh.protocol.decode_messages import GroupHandoff, Lane, Route
 from orbitmesh.satellite.bands.decode.routes import find_fallback, get_precedence, list_served, replace_group
 
 HEAD_STEP = 9
-LANE = Lane(1, 0, ((20, 30), (21, 31)), (((20, 30), (10, 20), (30, 40)), ()), 0)
+LANE = Lane(1, 0, ((20, 30), (21, 31)), (((20, 30), (10, 20), (30, 40)), ()), (0, 0))
 ROUTE = Route(3, 0, LANE, 1, b"", ((10, 20, 30, 40), (21, 31)), 0.0)
 HANDOFF = GroupHandoff(1, ROUTE, 100, 50, 7, 1, b"", 0.0, None)
 

@@ -23,8 +23,8 @@ class Lane(msgspec.Struct, frozen=True, array_like=True, gc=False):
     fallbacks: tuple[tuple[Group, ...], ...]
     """The pairs that may replace a group which has lost a link or a member, the best first. One that overlaps
     the next lane makes that lane slide too."""
-    delay_index: int
-    """Selects the groups' schedules in the GroupModel."""
+    delay_indexes: tuple[int, ...]
+    """They select the groups' schedules in the GroupModel."""
     revision: int = 0
     """Increased for all lanes of the band when the scheduler learns of a failure in one of their groups. That
     ends the slides which the failure caused, also in lanes whose groups the scheduler leaves unchanged."""

@@ -81,8 +81,11 @@ class MessageChecks:
         return (
             len(handoff.state) == (self.state_bytes if handoff.step else 0)
             and (handoff.step == 0 or handoff.step % 2 == 1)
-            and len(lane.groups) == len(lane.fallbacks) == len(handoff.route.holders)
-            and 0 <= lane.delay_index < DELAY_COUNT
+            and len(lane.groups)
+            == len(lane.fallbacks)
+            == len(lane.delay_indexes)
+            == len(handoff.route.holders)
+            and 0 <= min(lane.delay_indexes, default=0) <= max(lane.delay_indexes, default=0) < DELAY_COUNT
             and self.are_valid_tokens(handoff.position, [handoff.token_id], stream.capacity)
         )
 

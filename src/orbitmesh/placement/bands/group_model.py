@@ -100,7 +100,9 @@ class GroupModel:
             self._optimize_size(size, has_schedules)
 
     def get_delay_index(self, delay_s: float) -> int:
-        return int(np.abs(self.delays - min(delay_s, self.delays[-1])).argmin())
+        first_s, last_s = self.delays.item(0), self.delays.item(-1)
+        fraction: float = (min(max(delay_s, first_s), last_s) - first_s) / (last_s - first_s)
+        return round(fraction * (DELAY_COUNT - 1))
 
     def get_schedule(
         self, missing_quarters: list[int], member: int, delay_index: int, position: int

@@ -1,5 +1,6 @@
 """The search for the units and the pieces with which a group computes a layer or a stage's end soonest."""
 
+from collections.abc import Sequence
 from itertools import product
 from typing import NamedTuple
 
@@ -30,7 +31,8 @@ _GROWTH_FACTORS = (2.0, 1.0, 1.15, 1.3, 1.6, 2.5, 4.0)
 _GROWTH_EXPONENTS = (0.3, 0.45, 0.6, 0.75)
 """More candidates, in which a piece's size is this power of its number."""
 _LEADING_GROWTH_FACTORS = (1.4, 1.0, 5.0)
-"""The same as _GROWTH_FACTORS, for the leading pieces of a step with deferred units."""
+_TRAILING_GROWTH_FACTORS = (1.0, 1.1)
+"""These two replace _GROWTH_FACTORS in a step with deferred units."""
 
 
 class LayerSolution(NamedTuple):
@@ -104,7 +106,7 @@ class LastStepSearch:
         return time_s, self._candidates.unit_counts[index]
 
 
-def get_fractions(sizes: list[float]) -> FloatArray:
+def get_fractions(sizes: Sequence[float]) -> FloatArray:
     """Return the share of each piece, after the unused ones."""
     fractions: FloatArray = np.pad(sizes, (PIECE_COUNT - len(sizes), 0)) / sum(sizes)
     return fractions
@@ -126,11 +128,18 @@ def _list_fractions(piece_count: int) -> FloatArray:
 
 
 def _list_deferring_fractions(piece_count: int) -> FloatArray:
-    """One piece ends with the leading columns, and the later ones are equal."""
-    candidates = []
-    for leading_count, trailing_count, factor in product((3, 2, 1), (4, 3, 2, 1), _LEADING_GROWTH_FACTORS):
-        if leading_count + trailing_count <= piece_count:
-            sizes = [factor**piece for piece in range(leading_count)]
-            trailing_size = sum(sizes) * (1 / LEADING_FRACTION - 1) / trailing_count
-            candidates.append(get_fractions(sizes + [trailing_size] * trailing_count))
-    return np.array(candidates)
+    """One piece ends with the leading columns."""
+    leading = [
+        _divide_columns(LEADING_FRACTION, *item) for item in product((3, 2, 1), _LEADING_GROWTH_FACTORS)
+    ]
+    trailing = [
+        _divide_columns(1 - LEADING_FRACTION, *item)
+        for item in product((4, 3, 2, 1), _TRAILING_GROWTH_FACTORS)
+    ]
+    candidates = dict.fromkeys(first + second for first, second in product(leading, trailing))
+    return np.array([get_fractions(sizes) for sizes in candidates if len(sizes) <= piece_count])
+
+
+def _divide_columns(fraction: float, piece_count: int, growth_factor: float) -> tuple[float, ...]:
+    sizes = [growth_factor**piece for piece in range(piece_count)]
+    return tuple(fraction * size / sum(sizes) for size in sizes)

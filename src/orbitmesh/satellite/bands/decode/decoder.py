@@ -256,7 +256,7 @@ class Decoder:
             return True
         quarters = [stage.missing_quarters[stage.members.index(member)] for member in group]
         schedule = self._model.get_schedule(
-            quarters, group.index(self._node_id), handoff.route.lane.delay_index, position
+            quarters, group.index(self._node_id), handoff.route.lane.delay_indexes[ring], position
         )
         memory = PassMemory(self._kernels, (handoff.run_id, position, plan.epoch), self._node_id, state)
         memory.set_input_time(now if handoff.state else now + self._output.embedding_s)

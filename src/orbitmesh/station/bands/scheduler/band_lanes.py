@@ -273,10 +273,12 @@ class BandLanes:
             tuple((ring[start], ring[start + 1]) for start in starts)
             for ring, starts in zip(self._rings, fallback_starts, strict=True)
         )
-        delay_s = max(max(delays[ring][first : end - 1]) for ring, (first, end) in enumerate(lane.spans))
-        delay_index = self._model.get_delay_index(delay_s)
+        delay_indexes = tuple(
+            self._model.get_delay_index(max(delays[ring][first : end - 1]))
+            for ring, (first, end) in enumerate(lane.spans)
+        )
         band = self._view.bands[self.index]
-        return Lane(lane.lane_id, band, self._list_groups(lane), fallbacks, delay_index, self._revision)
+        return Lane(lane.lane_id, band, self._list_groups(lane), fallbacks, delay_indexes, self._revision)
 
 
 def get_stream_limit(model: GroupModel) -> int:

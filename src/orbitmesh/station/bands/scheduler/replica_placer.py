@@ -201,9 +201,11 @@ class ReplicaPlacer:
         if costs[band, column] == np.inf or model is None:
             return None
         groups = tuple(map(tuple, self._view.members[band, :, column : column + 2].tolist()))
-        delay_index = model.get_delay_index(self._view.get_scheduled_delays(band)[:, column].max())
+        delay_indexes = tuple(
+            map(model.get_delay_index, self._view.get_scheduled_delays(band)[:, column].tolist())
+        )
         lane_id = self._random.getrandbits(31)
-        return Lane(lane_id, self._view.bands[band], groups, ((),) * len(groups), delay_index, REVISION)
+        return Lane(lane_id, self._view.bands[band], groups, ((),) * len(groups), delay_indexes, REVISION)
 
 
 def _add_to_pairs(counts: FloatArray, indexes: Sequence[tuple[int, ...]], values: ArrayLike) -> None:
