@@ -8,7 +8,7 @@ The satellites took 20.2 ms of CPU per token (2c71000). A profile of that run, a
 
 | Part | Share | Events per token | Cost of one | Floor |
 | --- | --- | --- | --- | --- |
-| Kernel: sleeping, waking and setting timers | 26% | About 330 sleeps | 16 µs | 130 sleeps, one per member and step |
+| Kernel: sleeping, waking and setting timers | 26% | About 350 sleeps | 15 µs | 130 sleeps, one per member and step |
 | Numba: the wait loop, relays and the link layer | 12% | 187 relays, 33 lone acknowledgements | | |
 | Numba: steps and stops | 14% | 130 steps, 15 stops | 19 µs | Attention takes 2.3 µs with cached rows, and 10 with cold ones |
 | The interpreter, with the C library | 48% | 52 entries | 185 µs | |
@@ -27,7 +27,7 @@ Most sleeps ended for a relay. These are the packets, without the chunks that le
 | No message: the end of a stage or of the head | 8.9 | | 2.3 |
 | No message: status reports | 1.7 | | 0.4 |
 
-I had expected prefill's control messages to lead. They are 4% of these frames at the peak, and twice that in the ramp.
+I had expected prefill's control messages to lead. They are 5% of these frames at the peak, and 13% in the ramp.
 
 ## The slack
 
