@@ -5,7 +5,7 @@
 A review of the scale-out found three limits. All stations joined a slow usage settlement and conflicted on one key. etcd took a request per token.
 And a key costs a member 0.95 kB of memory, so an hour of tokens needed 20 GB, while each of 100 clients started a compaction of all of them.
 
-The aim was a p99 under 50 ms and level memory. **The memory is level with a shortened retention. The latency was not shown:** the only run at full size saturated its 16 cores, before and after.
+The aim was a p99 under 50 ms and level memory. **The memory is level with a shortened retention. The latency is missed:** on 32 cores, the p99 is 61 to 174 ms at best, and over 1 s during a compaction ([the result](#result-at-80b4e49)).
 
 ## Each change's own gain
 
@@ -46,7 +46,7 @@ From minute 8 to the end, the heap stayed between 286 and 367 MB, and the data b
 
 ### What limits it
 
-Wrong guess: that the review's 0.5 ms per grouped token would hold, which gives 7 cores. It was 1.1 ms at 1,450 tokens/s, and 1.9 ms in the saturated run. The difference between those two is not explained.
+Wrong guess: that the review's 0.5 ms per grouped token would hold, which gives 7 cores. It was 1.1 ms at 1,450 tokens/s, and 1.9 ms in the saturated run. The probable cause is [a buffer that every request copies](#the-buffer-that-every-request-copies).
 
 | Profile of the three members at 1,450 tokens/s | Share of their CPU |
 | --- | --- |
@@ -55,7 +55,77 @@ Wrong guess: that the review's 0.5 ms per grouped token would hold, which gives 
 | Garbage collection | 14% |
 | The gateway's side of the status call, by which the witness learns a log position | 3%, within the first row |
 
-So a client that speaks gRPC could save about half (calculated), and is the next step. It was not built. Shards would keep this cost per token.
+Shards would keep this cost per token.
+
+## gRPC (0af0f2e)
+
+| Client | Outcome |
+| --- | --- |
+| grpcio | Not measured. Its BoringSSL has refused Ed25519 certificates (gRPC issue 24252), which launched members use, and it runs threads in a process that forks |
+| **grpclib, with protobuf** | It runs on the event loop and uses the `ssl` module. Its import takes 46 ms and 5 MB (measured), and happens at the first call, so no satellite has it |
+| An HTTP/2 client of our own | Not built. It would need flow control and header compression, and save at most the parsing |
+
+`messages.py` lists the fields that are used, and builds the classes at import. Generated code would need `protoc`, and would pin a release of protobuf.
+The numbers were checked against the descriptors in the 3.4.23 binary, and those of ranges and transactions against a later `rpc.proto`. No 3.5 or 3.6 was run.
+
+| 6 stations, 750 tokens/s, groups of 25 ms, empty store | CPU per request in the three members | In the station |
+| --- | --- | --- |
+| JSON gateway | 5.0, 6.1, 5.5 ms | 3.4, 3.7, 3.5 ms |
+| gRPC | 3.1, 3.9, 3.4 ms | 4.0, 4.6, 4.0 ms |
+
+Measured alternately on 4 overloaded cores. The station's figure includes its stream code.
+**Wrong guess: that the client would gain too.** aiohttp parses in C, and h2 in Python. So the members save 38%, and a station pays 0.6 ms more per request: 0.02 cores at 40 requests/s, and 0.1 at 180 (calculated).
+
+HTTP/1.1 closed a connection after a timeout. A shared connection could instead wait for TCP's retransmission timer after a partition, so a call without an answer replaces it, and its other calls continue.
+The first version replaced it one iteration of the event loop late, so the next call still used it. A test with a proxy found that. Each call has its own task, because grpclib cancels that task when the connection is lost.
+
+## A range costs all its keys (c20df7c)
+
+etcd visits every key of a range under its index's lock, whatever the limit. A page of the sweep read to the end of `retention/`, which has 100,000 keys after an hour, about nine times per 10 s (calculated).
+With `read_end_key`, a page takes 2.4 to 2.9 ms instead of 63 to 70 (measured on one member, three times each). A damaged key that sorts after every real time is no longer swept.
+
+## The buffer that every request copies (80b4e49)
+
+With both changes, 16 cores were still saturated (one run of 100 s, p99 4.7 s). A transaction took 0.5 to 1 s and a status call 3 ms, so the queue was before the one goroutine that applies entries.
+etcd 3.4 copies its buffer of uncommitted writes for each transaction. It copies the whole capacity, and under load that never shrinks. After a burst, the copy was half of that goroutine's profile.
+
+| `--backend-batch-limit` | Allocated per request of 4 tokens | CPU per request |
+| --- | --- | --- |
+| 10,000, the default | 528 kB | 1.39 ms |
+| **1,000** | 159 kB | 0.79 ms |
+| 300 | 127 kB | 0.96 ms |
+
+Measured once each, on one member without syncs. At 6,000 tokens/s, 1,000 about doubles the database's 10 commits per second (calculated), whose cost on a disk was not measured.
+
+| Also tried | Outcome |
+| --- | --- |
+| The `map` freelist, the default of 3.5 | No difference on one member of the saturated run: its commits wrote for 2.8 s in all, as did the others' |
+| `GOMAXPROCS=4` on one member of that run | Half the CPU, but it timed out first and lost its clients, so the figures are not comparable. Not adopted |
+
+## Result at 80b4e49
+
+Measured on real processes: 32 quiet cores, tmpfs, 48 stations at 6,000 tokens/s, and an hour of streams from `--preload`. Three alternating runs of 42 s each, with the compaction interval
+shortened to 45 s, so that each has one. Ranges are over windows of 6 s. The three changes were not measured separately at this size.
+
+| | Requests/s | p50, ms | p99, ms | etcd's cores | Stations' cores |
+| --- | --- | --- | --- | --- | --- |
+| 2c71000, before the compaction | 960 to 1,340 | 770 to 1,465 | 1,264 to 5,541 | 20 to 21 | 4.0 to 4.6 |
+| 80b4e49, until the groups have grown | 2,800 to 3,200 | 33 to 397 | 115 to 735 | 14 to 15 | 10 to 11.5 |
+| Then, in two runs | 1,600 to 1,800 | 23 to 26 | 61 to 174 | 9.6 to 10.5 | 6.8 to 7.4 |
+| The window with the compaction | 1,500 to 2,200 | 190 to 375 | 1,043 to 1,735 | 10 to 13 | 6.6 to 9.1 |
+
+The whole runs had a p99 of 941, 950 and 1,384 ms, against 2,466 and 3,852; the third earlier run did not end in time. In the slowest new run, the cores waited 47 s for their host, and the groups grew only at the end.
+No stream failed, and the usage of the three new runs was exact. A heap was 0.8 to 1.0 GB, after up to 1.5 in the first window.
+
+One run of 120 s with 100 clients saturated 16 cores, with 7 to 8 for etcd and a p99 of 2.2 s. No stream failed, and the usage was exact. Its heap rose from 0.9 to 1.3 GB and its data from 2.3 to 2.6 GB,
+because its own history is first compacted at 120 s. So no run at the full rate has yet shown level memory.
+
+### What limits it now
+
+1. **The compaction of etcd's index** takes its lock for each key, in all members at once, for about 3 s (measured in the saturated run). That is 5% of the time, so the p99 cannot be met. A longer interval adds keys in proportion.
+   Most keys are tokens, live or deleted. One value per stream for its last 16 tokens would create a sixteenth of them, and need fewer comparisons. It changes the stored format, and was not built.
+2. **The groups grow late.** The stream count reaches the stations 12 to 30 s after the benchmark's ramp of 10 s has ended. An interval that also follows the age of the oldest open request would act at once.
+3. **The witness's status call** doubles the calls. A reply has no log index, and a revision gives only a lower bound of it. A nonce in the revision key, which a start looks for in the log, could replace the index.
 
 ## One value per block
 

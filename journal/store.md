@@ -40,8 +40,8 @@ The SQLite server has no timer: it blocks during a sync, and what arrives meanwh
 
 ## The etcd client
 
-The client uses etcd's JSON gateway through aiohttp, which the project already depends on. It needs seven
-methods. A gRPC client was not measured, and may lower etcd's CPU use.
+The first client used etcd's JSON gateway through aiohttp, which the project already depended on.
+[gRPC](store-throughput.md#grpc-0af0f2e) has replaced it.
 
 A group of independent transactions is one etcd request with nested transactions. etcd evaluates all
 their conditions before the first write and rejects a key that is modified twice, so the client starts a
