@@ -1,80 +1,90 @@
-"""Fits one pipeline to the free spares: whether they suffice, its first stops, and better ones."""
-
-from itertools import pairwise
+"""Fits pipelines to the sorted spares of each ring: their number, their depths and their stops."""
 
 import numpy as np
 
 from orbitmesh.orbit.link_graph import IntArray
-from orbitmesh.placement.bands.pipeline_shape import PipelineShape
-from orbitmesh.protocol.prefill_messages import Workers
-from orbitmesh.station.bands.prefill.boards import Boards
-from orbitmesh.station.bands.prefill.layout_search import SLOT_DTYPE, search_order
+from orbitmesh.station.bands.prefill.boards import Boards, Region
+from orbitmesh.station.bands.prefill.layout_search import (
+    STOP_DTYPE,
+    assign_stops,
+    count_unused_spares,
+    search_hop_delays,
+)
 from orbitmesh.station.bands.prefill.pipeline import Pipeline, PipelineDepths
+from orbitmesh.station.bands.scheduler.cell import Cell
 
-MOVE_STALL_S = 0.1
-"""The move of a stop stalls a pipeline's prompts for this long, plus the copy of a layer's rows."""
-QUEUE_STALL_SHARE = 0.05
-"""A stall also lengthens the queue, and so counts as longer by this share of the pipeline's backlog."""
-MOVE_COST_SHARE = 0.02
-"""A stall counts as this share of hop delay, which many more prompts have, as several stalls overlap."""
-SHIFT_COST_S = 0.00003
-"""Per stop by which a board's index changes. Chunks of the old and the new order then meet on it."""
-STEP_FACTOR = 15
-"""A search has this many steps, times the square of the stops."""
-TEMPERATURE_FACTOR = 1.5
+IDLE_MOVE_FACTOR = 0.1
+"""A pipeline without prompts gives way to the others."""
+RESERVE_SHARE = 0.16
+"""A pipeline opens or deepens only if this share of a full one's stops remains spare, so that it lasts."""
 
 
-def _list_runs(shape: PipelineShape) -> list[range]:
-    """Return the longest ranges of stops whose kinds must alternate."""
-    starts = [index for index, needs_other in enumerate(shape.needs_other_quarter) if not needs_other]
-    return [range(first, end) for first, end in pairwise([*starts, len(shape.stop_rings)])]
+def resize_pipelines(
+    boards: Boards, depths: PipelineDepths, region: Region, pipelines: list[Pipeline], spares: list[IntArray]
+) -> None:
+    """Sort pipelines along spares, and change their number and depths until they just fit.
 
-
-def count_unused_spares(shape: PipelineShape, counts: IntArray) -> int:
-    """Return the fewest usable spares that shape leaves in a ring, or a negative number if it does not fit.
-
-    counts is [ring, kind].
+    If not even one fits, one remains with depth 0.
     """
-    pair_counts = np.zeros(len(counts), np.int64)
-    for run in _list_runs(shape):
-        pair_counts[shape.stop_rings[run.start]] += len(run) // 2
-    unused_counts = counts.sum(axis=1) - np.bincount(shape.stop_rings)
-    limits = np.where(pair_counts, 2 * (counts.min(axis=1) - pair_counts), unused_counts)
-    return int(np.minimum(unused_counts, limits).min())
+    kinds, ranks = [boards.kinds[keys] for keys in spares], boards.ranks
+    starts = {
+        item: int(np.searchsorted(ranks[spares[0]], np.median(ranks[list(item.workers)])))
+        - len(depths.ring_stops[item.depth][0][0]) // 2
+        for item in pipelines
+    }
+    pipelines.sort(key=starts.__getitem__)
+
+    def count_unused() -> int:
+        return min(
+            count_unused_spares(
+                ring_kinds,
+                np.concatenate([depths.ring_stops[p.depth][ring][1] for p in pipelines], dtype=STOP_DTYPE),
+            )
+            for ring, ring_kinds in enumerate(kinds)
+        )
+
+    pipelines[:] = [item for item in pipelines if item.depth] or pipelines[:1]
+    while pipelines and pipelines[0].depth and count_unused() < 0:
+        smallest = min(pipelines, key=lambda item: (item.depth, item.backlog_s))
+        smallest.depth -= 1
+        if not smallest.depth and len(pipelines) > 1:
+            pipelines.remove(smallest)
+    stop_count = len(depths.ring_stops[depths.full_depth][0][0])
+    while True:
+        smallest = min(pipelines, key=lambda item: item.depth, default=Pipeline(region, depths.full_depth))
+        if smallest.depth == depths.full_depth:
+            ends = [0, *(starts[item] + stop_count for item in pipelines)]
+            gaps = np.subtract([*(starts[item] for item in pipelines), len(spares[0])], ends)
+            pipelines.insert(index := int(gaps.argmax()), smallest := Pipeline(region, 0))
+            starts[smallest] = ends[index]
+        smallest.depth += 1
+        if count_unused() < int(RESERVE_SHARE * stop_count):
+            smallest.depth -= 1
+            if not smallest.depth and len(pipelines) > 1:
+                pipelines.remove(smallest)
+            return
 
 
-def draw_stops(boards: Boards, shape: PipelineShape, is_free: np.ndarray, workers: Workers) -> IntArray:
-    """Give each stop the nearest free spare, from the first of workers on. shape must fit."""
-    is_free, stops = is_free.copy(), np.zeros(len(shape.stop_rings), np.int64)
-    previous = workers[0] if workers else int(is_free.argmax())
-    for run in _list_runs(shape):
-        for index in run:
-            is_allowed = is_free & (boards.rings == shape.stop_rings[index])
-            if index > run.start:
-                is_allowed &= boards.kinds != boards.kinds[previous]
-            elif len(run) % 2:
-                is_allowed &= boards.kinds == np.bincount(boards.kinds[is_allowed]).argmax()
-            stops[index] = previous = int(np.where(is_allowed, boards.get_delays(previous), np.inf).argmin())
-            is_free[previous] = False
-    return stops
-
-
-def improve_stops(
-    boards: Boards, depths: PipelineDepths, pipeline: Pipeline, is_free: np.ndarray, seed: int
-) -> IntArray:
-    """Return stops with shorter hops, from those of pipeline and the free spares."""
-    shape, stops = depths.shapes[pipeline.depth], depths.list_stops(pipeline)
-    satellites = np.concatenate([stops, np.flatnonzero(is_free)])
-    slots = np.zeros(len(satellites), SLOT_DTYPE)
-    slots["ring"], slots["kind"], slots["entrance"] = boards.rings[satellites], boards.kinds[satellites], -1
-    own, rings = slots[: len(stops)], np.array(shape.stop_rings)
-    own["entrance"], own["needs_other_kind"] = 0, shape.needs_other_quarter
-    own["first"], own["end"] = rings.searchsorted(rings), rings.searchsorted(rings, "right")
-    if pipeline.backlog_s:
-        stall_s = MOVE_STALL_S + pipeline.copy_s + QUEUE_STALL_SHARE * pipeline.backlog_s
-        own["move_cost_s"], own["shift_cost_s"] = MOVE_COST_SHARE * stall_s, SHIFT_COST_S
-    delays = np.array([boards.get_delays(key)[satellites] for key in satellites.tolist()])
-    order = search_order(
-        slots, delays, STEP_FACTOR * len(stops) ** 2, TEMPERATURE_FACTOR * depths.hop_s, seed
-    )
-    return np.asarray(satellites[order[: len(stops)]])
+def arrange_pipelines(
+    cell: Cell, boards: Boards, depths: PipelineDepths, pipelines: list[Pipeline], spares: list[IntArray]
+) -> None:
+    """Give the stops of pipelines, which resize_pipelines has fitted to spares, their satellites."""
+    stops = [depths.list_stops(pipeline) for pipeline in pipelines]
+    graph, link_delays = cell.context.contact_plan.graph, cell.view.get_link_delays()
+    move_factors = np.array([1 if item.backlog_s else IDLE_MOVE_FACTOR for item in pipelines])
+    entry_delays = np.zeros((len(pipelines), len(boards.rings)))
+    for ring, keys in enumerate(spares):
+        indexes, templates = zip(*(depths.ring_stops[item.depth][ring] for item in pipelines), strict=True)
+        counts, records = [len(item) for item in indexes], np.concatenate(templates, dtype=STOP_DTYPE)
+        owners = np.repeat(np.arange(len(pipelines)), counts)
+        records["satellite"] = np.concatenate([a[b] for a, b in zip(stops, indexes, strict=True)])
+        records["move_cost_s"] *= move_factors[owners]
+        records["entry_index"] = np.where(records["entry_index"] < 0, -1, owners)
+        hop_delays = search_hop_delays(graph, link_delays, keys)
+        satellites = assign_stops(keys, boards.kinds[keys], hop_delays, entry_delays, records)
+        for index, part in enumerate(np.split(satellites, np.cumsum(counts)[:-1])):
+            stops[index][indexes[index]] = part
+            if ring + 1 < len(spares):
+                entry_delays[index] = boards.get_delays(stops[index][indexes[index].max()])
+    for pipeline, satellites in zip(pipelines, stops, strict=True):
+        depths.set_stops(pipeline, satellites)

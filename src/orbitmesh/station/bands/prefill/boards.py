@@ -1,4 +1,4 @@
-"""A cell's boards as prefill sees them: their blocks, their idle time and their regions."""
+"""A cell's boards as prefill sees them: their blocks, their order, their idle time and their regions."""
 
 from collections.abc import Iterable
 from itertools import chain
@@ -12,11 +12,16 @@ from orbitmesh.placement.plan import NO_QUARTER
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledLane
 
+STRIP_WIDTH = 5.5
+"""The columns of a strip. A pipeline runs along it, mostly on the links between bands, which no pair uses."""
 MIN_IDLE_SHARE = 0.02
 """The board of a full lane gives prefill almost nothing. Above 0, such boards can still be compared."""
 NO_ROUTE_COST = 1e9
 NO_MEMORY_COST = NO_ROUTE_COST / 100
 NO_BLOCKS_COST = NO_ROUTE_COST * 100
+
+Spares = tuple[tuple[int, ...], ...]
+"""By ring, in the order of Boards.ranks."""
 
 
 class Region(NamedTuple):
@@ -33,9 +38,16 @@ class Boards:
     def __init__(self, cell: Cell) -> None:
         self._cell = cell
         view = cell.view
-        _, rings, columns = np.indices(view.members.shape)
+        band_count, _, column_count = view.members.shape
+        bands, rings, columns = np.meshgrid(*map(np.arange, view.members.shape), indexing="ij")
+        strips = columns * max(round(column_count / STRIP_WIDTH), 1) // column_count
+        rows = strips * band_count + np.where(strips % 2, band_count - 1 - bands, bands)
         self.rings = self._index_by_satellite(rings)
         self.columns = self._index_by_satellite(columns)
+        self.ranks = self._index_by_satellite(
+            rows * column_count + np.where(bands % 2, column_count - 1 - columns, columns)
+        )
+        """The order in which pipelines visit a ring's spares: by strip, band and column, as a serpentine."""
         self.kinds = self._index_by_satellite(view.missing_quarters != view.missing_quarters.flat[0])
         """0 or 1. The two kinds lack different quarters of the experts."""
         self.has_whole_experts = bool(view.missing_quarters.flat[0] == NO_QUARTER)
@@ -62,21 +74,18 @@ class Boards:
                 self.components[is_reached] = root
                 is_pending &= ~is_reached
 
-    def list_spares(self) -> dict[Region, np.ndarray]:
-        """Return, by region that has a usable satellite, whether each satellite is one of its spares."""
+    def list_spares(self) -> dict[Region, Spares]:
+        """Return, by region that has a usable satellite, the sorted spares of each ring."""
         spares = {}
         for model in sorted({plan.model for plan in self._cell.plans.values()}):
             is_open = self._find_open_satellites(model) & self._cell.view.get_usable()
             for component in np.unique(self.components[is_open]).tolist():
-                spares[Region(model, component)] = is_open & self.is_spare & (self.components == component)
+                keys = np.flatnonzero(is_open & self.is_spare & (self.components == component))
+                keys = keys[self.ranks[keys].argsort()]
+                spares[Region(model, component)] = tuple(
+                    tuple(keys[self.rings[keys] == ring].tolist()) for ring in range(self._cell.ring_count)
+                )
         return spares
-
-    def count_by_blocks(self, satellites: np.ndarray) -> IntArray:
-        """Return [ring, kind]: the number of satellites, which are ids or a mask."""
-        counts = np.bincount(
-            2 * self.rings[satellites] + self.kinds[satellites], minlength=2 * self._cell.ring_count
-        )
-        return counts.reshape(-1, 2)
 
     def get_penalties(self, region: Region) -> FloatArray:
         """Return 0 for the region's usable satellites. Any other is a last resort."""

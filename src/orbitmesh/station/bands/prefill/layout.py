@@ -1,20 +1,22 @@
 """The standing pipelines of a cell: how they follow its regions and its spares."""
 
 from collections import Counter
+from itertools import chain
 
 import numpy as np
 
 from orbitmesh.protocol.prefill_messages import Workers
-from orbitmesh.station.bands.prefill.arrangement import count_unused_spares, draw_stops, improve_stops
-from orbitmesh.station.bands.prefill.boards import Boards, Region
-from orbitmesh.station.bands.prefill.layout_search import sum_hop_delays
+from orbitmesh.station.bands.prefill.arrangement import arrange_pipelines, resize_pipelines
+from orbitmesh.station.bands.prefill.boards import Boards, Region, Spares
 from orbitmesh.station.bands.prefill.pipeline import TYPICAL_POSITION_COUNT, Pipeline, PipelineDepths
 from orbitmesh.station.bands.scheduler.cell import Cell
 
-RESERVE_SHARE = 0.08
-"""A pipeline opens or deepens only if each ring keeps this share of a full one's stops free, so that it lasts."""
-SEARCH_SHARE = 0.05
-"""A pipeline's order is searched again once its hops have grown by this share."""
+SHIFT_STALL_S = 0.1
+"""A shift of a pipeline's stops stalls it for this long, plus the copy of a layer's rows."""
+QUEUE_STALL_SHARE = 0.05
+"""A stall also lengthens the queue, and so counts as longer by this share of the pipeline's backlog."""
+SHIFT_FACTOR = 2.0
+"""Busy pipelines shift once their replaced stops have added this multiple of that stall to their hops."""
 SHARED_MOVE_FACTOR = 2.0
 """A stop of a shared pipeline moves only to a board that is this many times faster."""
 
@@ -25,9 +27,9 @@ class PipelineLayout:
     def __init__(self, cell: Cell, boards: Boards, depths: PipelineDepths) -> None:
         self.pipelines: list[Pipeline] = []
         self._cell, self._boards, self._depths = cell, boards, depths
-        self._free_spares: dict[Region, np.ndarray] = {}
-        """By region, whether each satellite is a spare without a stop."""
-        self._search_count = 0
+        self._spares: dict[Region, Spares] = {}
+        self._detour_s = 0.0
+        """The hop delay that replacements have added since the last layout without a pinned pipeline."""
 
     def adopt_pipeline(self, model: str, workers: Workers) -> Pipeline:
         """Return the pipeline of an earlier scheduler's prompt, which may differ from it in a few stops."""
@@ -39,111 +41,84 @@ class PipelineLayout:
             1 if len(satellites) <= 1.5 * len(self._depths.shapes[1].stop_rings) else self._depths.full_depth
         )
         self.pipelines.append(Pipeline(Region(model, -1), depth, workers))
-        self._free_spares = {}
+        self._spares = {}
         return self.pipelines[-1]
 
     def needs_repair(self, pipeline: Pipeline) -> bool:
         """Return whether a stop has been lost, or taken by a lane."""
         is_available = self._boards.is_spare if pipeline.depth else self._cell.view.get_usable()
-        return pipeline.region not in self._free_spares or not is_available[list(pipeline.workers)].all()
+        return pipeline.region not in self._spares or not is_available[list(pipeline.workers)].all()
 
     def update_pipelines(self, required_regions: set[Region]) -> None:
         """Give pipelines to every region with a usable satellite, and to required_regions."""
-        spares = {region: np.zeros_like(self._boards.is_spare) for region in sorted(required_regions)}
+        no_spares: Spares = ((),) * self._cell.ring_count
+        spares = dict.fromkeys(sorted(required_regions), no_spares)
         spares |= self._boards.list_spares()
+        if spares == self._spares and all(pipeline.depth for pipeline in self.pipelines):
+            return
         groups: dict[Region, list[Pipeline]] = {region: [] for region in spares}
         for pipeline in self.pipelines:
             counts = Counter(self._boards.components[list(pipeline.workers)].tolist())
             component = max(counts, key=lambda key: (key >= 0, counts[key]))
             pipeline.region = Region(pipeline.region.model, component)
             groups.get(pipeline.region, []).append(pipeline)
-        self._boards.is_pinned[:] = False
-        self.pipelines, self._free_spares = [], spares
-        for region, pipelines in groups.items():
-            pipelines.sort(key=lambda item: (-item.depth, -item.backlog_s))
-            kept = self._repair_pipelines([item for item in pipelines if item.depth], spares[region])
-            others = [item for item in pipelines if item not in kept]
-            self.pipelines += self._grow_pipelines(region, kept, others, spares[region])
-        graph, link_delays = self._cell.context.contact_plan.graph, self._cell.view.get_link_delays()
-        for pipeline in self.pipelines:
-            stops = self._depths.list_stops(pipeline)
-            self._boards.is_pinned[stops] = bool(pipeline.depth and pipeline.backlog_s)
-            pipeline.hops_s = sum_hop_delays(graph, link_delays, stops)
-            pipeline.searched_hops_s = min(pipeline.searched_hops_s, pipeline.hops_s)
-
-    def improve_pipeline(self) -> None:
-        """Call after update_pipelines. Search a better order for the pipeline whose hops have grown most."""
-        due = (
-            item
+        stall_s = sum(
+            SHIFT_STALL_S + item.copy_s + QUEUE_STALL_SHARE * item.backlog_s
             for item in self.pipelines
-            if item.depth and item.hops_s > (1 + SEARCH_SHARE) * item.searched_hops_s
+            if item.backlog_s
         )
-        if pipeline := max(due, key=lambda item: item.hops_s - item.searched_hops_s, default=None):
-            self._search_count += 1
-            is_free, old_stops = self._free_spares[pipeline.region], self._depths.list_stops(pipeline)
-            stops = improve_stops(self._boards, self._depths, pipeline, is_free, self._search_count)
-            is_free[old_stops], is_free[stops] = True, False
-            self._depths.set_stops(pipeline, stops)
-            graph, link_delays = self._cell.context.contact_plan.graph, self._cell.view.get_link_delays()
-            pipeline.searched_hops_s = pipeline.hops_s = sum_hop_delays(graph, link_delays, stops)
+        if may_shift := self._detour_s >= SHIFT_FACTOR * stall_s:
+            self._detour_s = 0.0
+        self._boards.is_pinned[:] = False
+        self.pipelines, self._spares = [], spares
+        for region, pipelines in groups.items():
+            is_free = np.zeros(len(self._boards.rings), bool)
+            is_free[list(chain(*spares[region]))] = True
+            busy = [item for item in pipelines if item.backlog_s and item.depth and not may_shift]
+            pinned = self._pin_pipelines(busy, is_free)
+            others = [item for item in pipelines if item not in pinned]
+            free_spares = [
+                np.array([key for key in keys if is_free[key]], np.int64) for keys in spares[region]
+            ]
+            resize_pipelines(self._boards, self._depths, region, others, free_spares)
+            if others[0].depth:
+                arrange_pipelines(self._cell, self._boards, self._depths, others, free_spares)
+            elif pinned:
+                others = []
+            else:
+                self._share_boards(others[0])
+            self.pipelines += pinned + others
 
-    def _repair_pipelines(self, pipelines: list[Pipeline], is_free: np.ndarray) -> list[Pipeline]:
-        """Return those of pipelines that keep or can replace each stop, and take their stops from is_free."""
-        boards, repairs, free_counts = self._boards, [], self._boards.count_by_blocks(is_free)
+    def _pin_pipelines(self, pipelines: list[Pipeline], is_free: np.ndarray) -> list[Pipeline]:
+        """Return those of pipelines that keep their stops, or get a replacement, and take these from is_free.
+
+        A shift of its stops would make every prompt of a pipeline wait for copies of its rows.
+        """
+        boards, pinned = self._boards, []
+        pipelines.sort(key=lambda item: (-item.depth, -item.backlog_s))
+        kinds = 2 * boards.rings + boards.kinds
+        free_counts = np.bincount(kinds[is_free], minlength=2 * self._cell.ring_count)
         for pipeline in pipelines:
             stops = self._depths.list_stops(pipeline)
-            counts = boards.count_by_blocks(stops)
+            counts = np.bincount(kinds[stops], minlength=len(free_counts))
             # An adopted pipeline may have the workers of a shared one, or of a prompt's finished layers.
             needs_other = np.array(self._depths.shapes[pipeline.depth].needs_other_quarter[1:], bool)
-            is_valid = (
-                len(set(stops.tolist())) == len(stops) and np.diff(boards.kinds[stops])[needs_other].all()
-            )
+            is_valid = len(set(stops.tolist())) == len(stops) and np.diff(kinds[stops])[needs_other].all()
             if is_valid and (counts <= free_counts).all():
                 free_counts -= counts
-                repairs.append((pipeline, stops, np.flatnonzero(~is_free[stops])))
+                is_kept = is_free[stops]
                 is_free[stops] = False
-        for pipeline, stops, indexes in repairs:
-            for index in indexes:
+                pinned.append((pipeline, stops, is_kept))
+        for pipeline, stops, is_kept in pinned:
+            for index in np.flatnonzero(~is_kept):
                 neighbors = stops[max(index - 1, 0) : index + 2]
                 delays = np.sum([boards.get_delays(key) for key in neighbors if key != stops[index]], axis=0)
-                stops[index] = np.where(
-                    is_free & boards.find_equivalents(stops[index]), delays, np.inf
-                ).argmin()
+                stops[index] = np.where(is_free & (kinds == kinds[stops[index]]), delays, np.inf).argmin()
                 is_free[stops[index]] = False
+                self._detour_s += max(delays[stops[index]] - 2 * self._depths.hop_s, 0.0)
+            boards.is_pinned[stops] = True
             self._depths.set_stops(pipeline, stops)
-        return [pipeline for pipeline, _, _ in repairs]
-
-    def _grow_pipelines(
-        self, region: Region, pipelines: list[Pipeline], others: list[Pipeline], is_free: np.ndarray
-    ) -> list[Pipeline]:
-        """Deepen the last of pipelines and add more while they fit, first those of others. Return them all."""
-        depths = self._depths
-        reserve = int(RESERVE_SHARE * len(depths.shapes[depths.full_depth].stop_rings))
-        while True:
-            is_open = is_free.copy()
-            if is_deepened := bool(pipelines) and pipelines[-1].depth < depths.full_depth:
-                pipeline = pipelines[-1]
-                is_open[list(pipeline.workers)] = True
-            else:
-                pipeline = others.pop(0) if others else Pipeline(region, 0)
-            counts = self._boards.count_by_blocks(is_open)
-            fitting_depths = (
-                depth
-                for depth in range(depths.full_depth, pipeline.depth if is_deepened else 0, -1)
-                if count_unused_spares(depths.shapes[depth], counts)
-                >= (reserve if depth > pipeline.depth else 0)
-            )
-            if not (depth := next(fitting_depths, 0)):
-                break
-            stops = draw_stops(self._boards, depths.shapes[depth], is_open, pipeline.workers)
-            is_free[:] = is_open
-            is_free[stops], pipeline.depth, pipeline.searched_hops_s = False, depth, 0.0
-            depths.set_stops(pipeline, stops)
-            pipelines += [] if is_deepened else [pipeline]
-        if not pipelines:
-            pipeline.depth = 0
-            self._share_boards(pipeline)
-        return pipelines or [pipeline]
+        return [pipeline for pipeline, _, _ in pinned]
 
     def _share_boards(self, pipeline: Pipeline) -> None:
         """Give each stop in turn the board that would be the fastest with it."""

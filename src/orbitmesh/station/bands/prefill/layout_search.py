@@ -1,10 +1,8 @@
-"""Shortens the hops of some pipelines by simulated annealing, as compiled pure functions.
+"""The assignment of one ring's stops to a subsequence of its sorted spares, as compiled pure functions.
 
-The search permutes boards over slots. A slot is a pipeline's stop, or holds a spare without one.
-Board i starts in slot i.
+A satellite's kind is 0 or 1, and satellites of different kinds lack different quarters of the experts.
 """
 
-import math
 from typing import Final
 
 import numpy as np
@@ -14,123 +12,92 @@ from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray, LinkGraph, continue_search, create_search
 from orbitmesh.station.bands.scheduler.lane_search import Records
 
-SLOT_DTYPE: Final = np.dtype(
+STOP_DTYPE: Final = np.dtype(
     [
-        ("ring", np.int64),
-        ("kind", np.int64),  # Of the board that starts here. The two kinds lack different quarters.
-        ("entrance", np.int64),  # The first slot of its pipeline, or -1.
-        ("first", np.int64),  # With end, the slots of its pipeline in its ring.
-        ("end", np.int64),
-        ("needs_other_kind", np.bool_),  # Than the board in the previous slot.
-        # For the board that starts here: to leave the pipeline or change its entrance, and per slot in it.
+        ("is_first", np.bool_),  # Whether the previous record belongs to another pipeline.
+        ("needs_other_kind", np.bool_),  # Than the satellite of the previous record.
+        ("satellite", np.int64),  # The present one, or -1.
         ("move_cost_s", np.float64),
-        ("shift_cost_s", np.float64),
+        ("entry_index", np.int64),  # For the stop that follows another ring, its row of entry_delays, or -1.
     ]
 )
-NO_ROUTE_S: Final = 1.0
-NEIGHBOR_COUNT: Final = 8
-"""A step puts a board beside one that has it among this many nearest of its ring."""
-MAX_BLOCK_LENGTH: Final = 4
-"""The most boards that a step takes along in their order."""
+SUCCESSOR_COUNT: Final = 9
+"""The delays from a spare are searched to this many of the next spares."""
+MAX_VISIT_COUNT: Final = 150
+"""Those searches end after this many satellites."""
+DISTANT_HOP_S: Final = 0.06
+"""The delay that is assumed beyond either limit."""
 
 
 @compile_cached
-def sum_hop_delays(graph: LinkGraph, link_delays: FloatArray, stops: IntArray) -> float:
-    search, total_s = create_search(len(graph.offsets) - 1), 0.0
-    for index, stop in enumerate(stops[1:]):
-        continue_search(graph, link_delays, search, index, [(0.0, stops[index], -1)], stop, -1)
-        total_s += search.delays[stop] if search.numbers[stop] == index else NO_ROUTE_S
-    return total_s
+def search_hop_delays(graph: LinkGraph, link_delays: FloatArray, spares: IntArray) -> FloatArray:
+    """Return [spare, skipped spares]: the route delay to a later spare."""
+    delays = np.full((len(spares), SUCCESSOR_COUNT), DISTANT_HOP_S)
+    search = create_search(len(graph.offsets) - 1)
+    for index, spare in enumerate(spares):
+        heap, visit_budget = [(0.0, spare, -1)], MAX_VISIT_COUNT
+        for skip_count, target in enumerate(spares[index + 1 : index + 1 + SUCCESSOR_COUNT]):
+            visit_budget = continue_search(graph, link_delays, search, index, heap, target, visit_budget)
+            if search.numbers[target] == index:
+                delays[index, skip_count] = search.delays[target]
+    return delays
 
 
 @compile_cached
-def _get_cost(slots: Records, delays: FloatArray, boards: IntArray, first: int, end: int) -> float:
-    """Return the cost of the slots from first to end, with the hops at both ends."""
-    cost = 0.0
-    for index in range(first, min(end + 1, len(boards))):
-        slot, origin, entrance = slots[index], slots[boards[index]], slots[index].entrance
-        if 0 <= entrance < index:
-            if slot.needs_other_kind and origin.kind == slots[boards[index - 1]].kind:
-                return math.inf
-            cost += delays[boards[index - 1], boards[index]]
-        if index < end and boards[index] != index:
-            is_moved = origin.shift_cost_s < 0 or origin.entrance != entrance or boards[index] == entrance
-            cost += origin.move_cost_s if is_moved else origin.shift_cost_s * abs(boards[index] - index)
-    return cost
+def count_unused_spares(kinds: IntArray, stops: Records) -> int:
+    """Return the spares after the last stop if each takes the first possible one, or a negative number."""
+    index = -1
+    for stop in stops:
+        previous, index = index, index + 1
+        while stop.needs_other_kind and index < len(kinds) and kinds[index] == kinds[previous]:
+            index += 1
+    return len(kinds) - 1 - index
 
 
 @compile_cached
-def search_order(
-    slots: Records, delays: FloatArray, step_count: int, temperature_s: float, seed: int
+def assign_stops(
+    spares: IntArray, kinds: IntArray, hop_delays: FloatArray, entry_delays: FloatArray, stops: Records
 ) -> IntArray:
-    """Return the board of each slot. A pipeline keeps its number of boards of each ring and kind.
+    """Return the satellite of each stop, with the least sum of hop delays and move costs.
 
-    delays is [board, board]. The slots without a pipeline come last.
+    entry_delays is [entry index, satellite]. count_unused_spares must not be negative.
     """
-    np.random.seed(seed)
-    neighbors, stop_count = np.empty((len(slots), NEIGHBOR_COUNT), np.int64), 0
-    for board in range(len(slots)):
-        stop_count += slots[board].entrance >= 0
-        distances = delays[board].copy()
-        for rank in range(NEIGHBOR_COUNT):
-            nearest, distance = board, math.inf
-            for other in range(len(slots)):
-                if other != board and slots[other].ring == slots[board].ring and distances[other] < distance:
-                    nearest, distance = other, distances[other]
-            neighbors[board, rank], distances[nearest] = nearest, math.inf
-    boards, indexes = np.arange(len(slots)), np.arange(len(slots))
-    trial, best_boards, cost, best_cost = boards.copy(), boards.copy(), 0.0, 0.0
-    for step in range(step_count):
-        bits = np.random.randint(1 << 62)
-        index, bits = bits % stop_count, bits // stop_count
-        slot, target = slots[index], indexes[neighbors[boards[index], bits % NEIGHBOR_COUNT]]
-        bits //= NEIGHBOR_COUNT
-        length, bits = bits % (2 * MAX_BLOCK_LENGTH), bits // (2 * MAX_BLOCK_LENGTH)
-        outside = -1
-        if not slot.first <= target < slot.end:
-            # The neighbor first trades its slot for an adjacent or a random one of this pipeline.
-            outside, offset = target, (bits >> 2) % (slot.end - slot.first)
-            target = slot.first + offset if bits & 1 else index + (bits & 2) - 1
-            if (
-                not slot.first <= target < slot.end
-                or slots[boards[target]].kind != slots[boards[outside]].kind
-            ):
-                continue
-        extra_count = length if length < MAX_BLOCK_LENGTH else 0
-        first, end = (
-            (index + 1, target + 1 + extra_count) if target > index else (target - extra_count, index)
-        )
-        if target == index or first < slot.first or end > slot.end:
-            continue
-        for position in range(first, end):
-            if length < MAX_BLOCK_LENGTH:
-                source = position + (-1 - extra_count if target > index else 1 + extra_count)
-                source += (end - first) * ((source < first) - (source >= end))
-            elif length > MAX_BLOCK_LENGTH:
-                source = first + end - 1 - position
-            else:
-                source = first + end - 1 - position if position in (first, end - 1) else position
-            trial[position] = boards[outside if source == target and outside >= 0 else source]
-        change = _get_cost(slots, delays, trial, first, end)
-        if outside >= 0:
-            trial[outside] = boards[target]
-            change += _get_cost(slots, delays, trial, outside, outside + 1)
-        if change < math.inf:
-            change -= _get_cost(slots, delays, boards, first, end)
-            change -= _get_cost(slots, delays, boards, outside, outside + 1) if outside >= 0 else 0.0
-        limit_s = temperature_s * (1 - step / step_count)
-        is_accepted = change <= 0 or (change < 10 * limit_s and change < limit_s * np.random.exponential())
-        for position in range(first - (outside >= 0), end):
-            changed = outside if position < first else position
-            trial[changed] = boards[changed] = trial[changed] if is_accepted else boards[changed]
-            indexes[boards[changed]] = changed
-        cost += change if is_accepted else 0.0
-        if cost < best_cost - 1e-9:
-            best_cost, best_boards[:] = cost, boards
-    return best_boards
+    width = len(spares) - len(stops) + 1  # Stop i has spare i + offset, for an offset below width.
+    costs, choices = np.zeros(width), np.zeros((len(stops), width), np.int64)
+    for index in range(len(stops)):
+        stop, previous_costs = stops[index], costs.copy()
+        distant_costs, distant_offsets = np.full(2, np.inf), np.zeros(2, np.int64)  # By kind.
+        near_count = 0 if stop.is_first else SUCCESSOR_COUNT
+        for offset in range(width):
+            spare, best_cost = spares[index + offset], np.inf
+            if offset >= near_count:
+                distant = offset - near_count
+                distant_kind = kinds[max(index - 1 + distant, 0)]
+                if previous_costs[distant] < distant_costs[distant_kind]:
+                    distant_costs[distant_kind], distant_offsets[distant_kind] = (
+                        previous_costs[distant],
+                        distant,
+                    )
+            excluded_kind = kinds[index + offset] if stop.needs_other_kind else -1
+            for kind in range(2):
+                cost = distant_costs[kind] + (0.0 if stop.is_first else DISTANT_HOP_S)
+                if kind != excluded_kind and cost < best_cost:
+                    best_cost, choices[index, offset] = cost, distant_offsets[kind]
+            for other in range(max(offset - near_count + 1, 0), offset + 1):
+                cost = previous_costs[other] + hop_delays[index - 1 + other, offset - other]
+                if kinds[index - 1 + other] != excluded_kind and cost < best_cost:
+                    best_cost, choices[index, offset] = cost, other
+            costs[offset] = best_cost + (0.0 if spare == stop.satellite else stop.move_cost_s)
+            if stop.entry_index >= 0:
+                costs[offset] += entry_delays[stop.entry_index, spare]
+    satellites, chosen = np.zeros(len(stops), np.int64), int(costs.argmin())
+    for index in range(len(stops) - 1, -1, -1):
+        satellites[index], chosen = spares[index + chosen], choices[index, chosen]
+    return satellites
 
 
 def compile_layout_search(graph: LinkGraph) -> None:
     """Compile now, so that a station that becomes the scheduler does not wait for the compiler."""
-    sum_hop_delays(graph, np.zeros(1), np.zeros(0, np.int64))
-    search_order(np.zeros(0, SLOT_DTYPE), np.zeros((0, 0)), 0, 0.0, 0)
+    spares, stops = np.zeros(0, np.int64), np.zeros(0, STOP_DTYPE)
+    count_unused_spares(spares, stops)
+    assign_stops(spares, spares, search_hop_delays(graph, np.zeros(1), spares), np.zeros((0, 0)), stops)

@@ -15,8 +15,15 @@ from orbitmesh.placement.bands.pipeline_shape import (
 )
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.station.bands.prefill.boards import Region
+from orbitmesh.station.bands.prefill.layout_search import (
+    STOP_DTYPE,
+)
 from orbitmesh.station.bands.scheduler.cell import Cell
+from orbitmesh.station.bands.scheduler.lane_search import Records
 
+OWNER_MOVE_COST_S = 0.008
+STOP_MOVE_COST_S = 0.0024
+"""Moving a stop with rows, or one without, costs as much as this hop delay."""
 TYPICAL_POSITION_COUNT = 64
 """Weighs a pipeline's stop time against its hops."""
 
@@ -27,11 +34,6 @@ class Pipeline:
     depth: int
     """Its boards per layer. At 0 it is shared: a board may have several stops, or belong to a lane."""
     workers: Workers = ()
-    """For a new prompt. A running one may have the same boards in an earlier order."""
-    hops_s: float = 0.0
-    """The route delays between its stops."""
-    searched_hops_s: float = 0.0
-    """The least hops_s since the last search for a better order."""
     slowdown: float = 1.0
     """Its stop time, relative to that of the full depth."""
     backlog_s: float = 0.0
@@ -60,6 +62,10 @@ class PipelineDepths:
         self.stop_time = stop_times[self.full_depth]
         """That of the full depth."""
         self._stop_tasks = [_list_stop_tasks(shape) for shape in self.shapes]
+        self.ring_stops = [
+            [_describe_ring(shape, ring) for ring in range(cell.ring_count)] for shape in self.shapes
+        ]
+        """Then by ring."""
 
     def list_stops(self, pipeline: Pipeline) -> IntArray:
         """Return the present satellite of each stop at the pipeline's depth, or -1."""
@@ -79,3 +85,21 @@ def _list_stop_tasks(shape: PipelineShape) -> IntArray:
             for stop, layer in enumerate(shape.stop_layers)
         ]
     )
+
+
+def _describe_ring(shape: PipelineShape, ring: int) -> tuple[IntArray, Records]:
+    """Return the ring's stops in the order of the spares, and their records.
+
+    Every second ring runs backwards, so that each starts where the previous one ends.
+    """
+    indexes = np.flatnonzero(np.array(shape.stop_rings) == ring)
+    records = np.zeros(len(indexes), STOP_DTYPE)
+    records["move_cost_s"] = np.where(
+        np.array(shape.stop_layers)[indexes] >= 0, OWNER_MOVE_COST_S, STOP_MOVE_COST_S
+    )
+    records["entry_index"][bool(ring) :] = -1
+    needs_other_kind = np.array(shape.needs_other_quarter)[indexes[1:]]
+    if ring % 2:
+        indexes, records, needs_other_kind = indexes[::-1], records[::-1].copy(), needs_other_kind[::-1]
+    records["needs_other_kind"][1:], records["is_first"][0] = needs_other_kind, True
+    return indexes, records

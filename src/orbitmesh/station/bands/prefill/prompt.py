@@ -10,14 +10,11 @@ from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_L
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
 from orbitmesh.station.bands.prefill.boards import MIN_IDLE_SHARE, NO_MEMORY_COST, Boards, Region
-from orbitmesh.station.bands.prefill.layout_search import sum_hop_delays
 from orbitmesh.station.bands.prefill.pipeline import Pipeline
 from orbitmesh.station.bands.scheduler.backlog import WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 
-REORDER_GAIN_S = 0.15
-"""A running prompt takes its pipeline's new order if that saves more hop delay."""
 MAX_STARTED_PER_LAYER = 4
 """More positions between the first and the last layer are queued at a slow stop, and count as unstarted."""
 LOWER_TIER_SHARE = 0.1
@@ -37,8 +34,6 @@ class Prompt:
         """Whether it waits so long that its lane's members count as spares."""
         self._cell, self._boards = cell, boards
         self._position_s = position_s
-        self._workers = stream.prefill.workers
-        """The pipeline's boards, in the order that the prompt started with."""
         self._arrival_time = now
         self.update_progress()
 
@@ -87,18 +82,9 @@ class Prompt:
         requirements, present = self.stream.requirements, self.stream.prefill.workers
         if self.holder_workers:
             return self.holder_workers
-        self._workers = self._follow_pipeline(self.pipeline)
-        if self._workers != self.pipeline.workers:
-            own = sum_hop_delays(
-                self._cell.context.contact_plan.graph,
-                self._cell.view.get_link_delays(),
-                np.array(list(dict.fromkeys(self._workers))),
-            )
-            if own > self.pipeline.hops_s + REORDER_GAIN_S:
-                self._workers = self.pipeline.workers
-        if present == self._workers and not requirements.full_satellites:
+        if present == self.pipeline.workers and not requirements.full_satellites:
             return present
-        workers, holders = np.array(self._workers), np.array(present or [-1])
+        workers, holders = np.array(self.pipeline.workers), np.array(present or [-1])
         penalties = self._boards.get_penalties(self.pipeline.region)
         workers = np.where(self._find_finished_tasks(penalties[holders] == 0), holders, workers)
         needs_room = (np.arange(len(workers)) % TASKS_PER_LAYER == ATTENTION_TASK) & (workers != holders)
@@ -109,30 +95,6 @@ class Prompt:
                 workers[task] = self._find_substitute(workers, task, holder, penalties, free_counts > 0)
             free_counts[workers[task]] -= needs_room[task]
         return tuple(workers.tolist())
-
-    def _follow_pipeline(self, pipeline: Pipeline) -> Workers:
-        """Replace only the boards that have left pipeline, because each new owner must copy rows.
-
-        The entrance paces all prompts together, so their orders may differ without overloading a board.
-        """
-        boards, own, current = self._boards, self._workers, pipeline.workers
-        if own == current or not (own and pipeline.depth):
-            return current
-        own_stops, stops = set(own) - {own[0]}, set(current) - {current[0]}
-        if own[0] == current[0] and own_stops == stops:
-            return own
-        leaving, joining = sorted(own_stops - stops), sorted(stops - own_stops)
-        has_same_blocks = boards.find_equivalents(own[0])[current[0]] and np.array_equal(
-            boards.count_by_blocks(np.array(leaving, np.int64)),
-            boards.count_by_blocks(np.array(joining, np.int64)),
-        )
-        if not has_same_blocks or 2 * len(leaving) > len(stops):
-            return current
-        substitutes = {own[0]: current[0]}
-        for board in leaving:
-            delays = np.where(boards.find_equivalents(board), boards.get_delays(board), np.inf)
-            substitutes[board] = joining.pop(int(delays[joining].argmin()))
-        return tuple(substitutes.get(worker, worker) for worker in own)
 
     def _find_finished_tasks(self, is_working: np.ndarray) -> np.ndarray:
         """Return whether each task's layer has no work left. is_working is by task."""

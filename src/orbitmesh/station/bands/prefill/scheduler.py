@@ -105,9 +105,6 @@ class PrefillScheduler:
             self._transfer_prompt()
         for prompt in prompts:
             self._update_stream(prompt, prompt.choose_workers(), now)
-        if is_review:
-            yield
-            self._layout.improve_pipeline()
 
     def _update_prompts(self, streams: list[ScheduledStream], now: float) -> None:
         """A partition makes many streams lose their rows at once, so those get workers in turn."""
@@ -193,7 +190,7 @@ class PrefillScheduler:
             owners = list(list_owners(pipeline.workers))
             costs[pipeline] = (
                 self._get_time(prompt, pipeline) * (1 + lacks_room[owners].any())
-                + pipeline.hops_s
+                + self._depths.hop_s * len(set(pipeline.workers))
                 + float(copy_costs[owners].mean())
             )
         return min(costs.items(), key=lambda item: item[1])
