@@ -13,6 +13,7 @@ from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.message import Bundle, LazyMessage, Message, MessageBatch
+from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.worker_messages import ActiveWorkers
 from orbitmesh.routing import route_repair
 from orbitmesh.routing.channel import RoutinePacketSender
@@ -40,6 +41,7 @@ class Network:
         self._environment = environment
         self._context = context
         self._costs = context.costs
+        self._repeats_chunks: bool = context.costs.should_repeat_chunks()
         self._node_id = environment.node_id
         self._source_id = context.nodes.get_station(environment.node_id)
         """The source of this node's packets. Satellites know no subprocess of a station."""
@@ -114,6 +116,7 @@ class Network:
             return
         extra_bytes = message.get_extra_bytes(self._costs)
         is_lazy = is_lazy or is_bulk or isinstance(message, LazyMessage)
+        is_repeated = is_repeated or (self._repeats_chunks and isinstance(message, PrefillChunk))
         packet = Packet(self._source_id, destination, payload, extra_bytes, is_bulk, is_lazy, is_repeated)
         self._send_packet(packet)
 
@@ -221,8 +224,8 @@ class Network:
         return self._table_address
 
     def cache_route(self, destination: int) -> None:
-        """Add the route that send would give a LazyMessage to route_cache, if there is one."""
-        packet = Packet(self._node_id, destination, b"", 0, is_lazy=True)
+        """Add the route that send would give a PrefillChunk to route_cache, if there is one."""
+        packet = Packet(self._node_id, destination, b"", 0, is_lazy=True, is_repeated=self._repeats_chunks)
         link = self._usable_links.get(destination)
         route = self._forwarder.choose_lasting_route(packet) if link is None else (link, inf)
         if route is not None:

@@ -14,6 +14,8 @@ BACKGROUND_FRAME_S: Final = 0.004
 PREFILL_LINK_SHARE: Final = 0.4
 DECODE_LINK_SHARE: Final = 0.5
 """The shares of a pair's link that are planned for each kind of pass, so that its queue stays short."""
+REPEATED_LINK_SHARE: Final = 0.05
+"""A prefill chunk is sent twice if it occupies a link for less than this share of its K and V projection."""
 PIECE_OVERHEAD_S: Final = 1e-5
 """The board time that each piece of a step's input or output costs, after the first."""
 
@@ -192,6 +194,12 @@ class CostModel:
     def get_prefill_interval(self, byte_count: int) -> float:
         """Return the least duration of a prefill operation that sends byte_count bytes."""
         return self.get_transmission_time(byte_count) / PREFILL_LINK_SHARE
+
+    def should_repeat_chunks(self) -> bool:
+        """Return whether a pipeline sends each chunk twice. A late one delays all the rest of its prompt."""
+        projection_s = self.get_projection_work("key", "value")[0] / self._flops_per_s
+        link_s = self.get_transmission_time(self.state_bytes + self.kv_row_bytes)
+        return link_s < REPEATED_LINK_SHARE * projection_s
 
     def get_block_bytes(self, block_id: str) -> int:
         """Return the full size of "embedding", "head" or "layer-L-KIND[-E]"."""
