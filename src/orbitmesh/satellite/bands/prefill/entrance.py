@@ -16,6 +16,7 @@ class EntrancePrompt:
         self.run: Final = run
         self.stop: Final = stop
         self.waiting: Final = WaitingPrompt(run.held.run_id, run.plan.rank, now)
+        self.waiting.transit_count = (run.plan.chunk_size - 1) * len(set(run.plan.workers))
         self.stop_time: StopTime | None = None
         self.version = -1
         """That of the plan for which stop_time holds."""

@@ -33,6 +33,8 @@ class WaitingPrompt:
         self.unstarted_count = 0
         self.next_count = 0
         """The positions of its next chunk."""
+        self.transit_count = 0
+        """How much longer its chunks need to cross the pipeline than single positions, in positions."""
 
     def get_sort_key(self) -> tuple[bool, float]:
         """Return its order within its account."""
@@ -44,6 +46,7 @@ class WaitingPrompt:
             return MAX_YIELD_S if self.rank.tier > DEFAULT_TIER else 0.0
         peers = [prompt for prompt in prompts if prompt.account == self.account]
         count = sum(min(prompt.unstarted_count, self.unstarted_count) for prompt in peers)
+        count += self.transit_count  # A prompt that stays behind these chunks travels as slowly.
         load: float = count * max(prompt.rank.weight for prompt in prompts) / self.rank.weight
         return MAX_YIELD_S * load / (load + HALF_YIELD_COUNT)
 

@@ -1,6 +1,7 @@
 """A satellite's part in the prompts that are pipelined through it: their plans, and their arriving chunks."""
 
 from collections import deque
+from itertools import pairwise
 from typing import Final
 
 from orbitmesh.model import steps
@@ -124,9 +125,13 @@ class PrefillWorker:
 
 
 def _cut_chunks(run: PrefillRun, first_position: int, end_position: int) -> list[PrefillChunk]:
-    """Return the unstarted chunks of those positions."""
-    run_id, version, size = run.held.run_id, run.plan.version, run.plan.chunk_size
-    return [
-        PrefillChunk(run_id, version, position, min(position + size, end_position))
-        for position in range(first_position, end_position, size)
-    ]
+    """Return the unstarted chunks of those positions.
+
+    The job's first chunk yields to none, so it has one position. A larger one would slow those behind it.
+    """
+    plan, start = run.plan, run.plan.start_position
+    ends = [start + 1, *range(start + plan.chunk_size, end_position, plan.chunk_size)]
+    positions = sorted(
+        {first_position, end_position, *(end for end in ends if first_position < end < end_position)}
+    )
+    return [PrefillChunk(run.held.run_id, plan.version, first, end) for first, end in pairwise(positions)]
