@@ -158,7 +158,8 @@ class StopRunner:
             return
         stop.running_chunk, stop.start_time, stop.version = chunk, self._environment.now, run.plan.version
         # The station sees no progress while a lost layer repeats its work.
-        priority = stop.start_time + (0.0 if stop.layer in run.plan.lost_layers else chunk.yield_s)
+        is_repeated = stop.layer in run.plan.lost_layers and chunk.end_position <= run.plan.finished_position
+        priority = stop.start_time + (0.0 if is_repeated else chunk.yield_s)
         work = (result.duration_s * self._flops_per_s, 0.0)
         stop.operation = self._environment.run_operation(
             work, priority, self.finish_operation, run, stop, chunk, result
