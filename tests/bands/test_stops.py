@@ -95,6 +95,59 @@ def test_lost_chunk_is_sent_again_while_the_earlier_layers_still_report(tiny_mod
     stream.check_reply()
 
 
+def test_chunk_that_a_lost_stop_was_relaying_is_sent_again_before_the_silence(tiny_model, monkeypatch):
+    cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS)
+    times = []
+
+    def drop_first_attempt(_network, _destination, message):
+        is_chosen = isinstance(message, PrefillChunk) and (message.position, message.task) == (20, 2)
+        if is_chosen:
+            times.append(cluster.now)
+        return not is_chosen or len(times) > 1
+
+    filter_messages(monkeypatch, drop_first_attempt)
+    stream = open_stream(cluster, create_token_ids(121), 1)
+    cluster.wait_until(lambda: times, 10)
+    lose_stops(cluster, pipelines, [7])
+    stream.check_reply()
+    assert times[1] - times[0] < SILENCE_TIMEOUT_S / 2
+
+
+def test_lost_frames_delay_no_prompt(tiny_model, monkeypatch):
+    """About 10 frames of its chunks are lost."""
+    cluster, _ = start_pipeline(
+        tiny_model, monkeypatch, (*SLICED_BANDS, "links.frame_loss_probability=0.005")
+    )
+    times = []
+
+    def record_time(_network, _destination, message):
+        if isinstance(message, PrefillChunk) and message.task == 8:
+            times.append(cluster.now)
+        return True
+
+    filter_messages(monkeypatch, record_time)
+    open_stream(cluster, create_token_ids(99), 1).check_reply()
+    assert max(b - a for a, b in itertools.pairwise(times[20:])) < 0.03
+
+
+@pytest.mark.parametrize("position", [0, 90], ids=["first_chunk", "last_chunks"])
+def test_short_prompt_overtakes_the_large_chunks_of_a_long_one(stand_in, monkeypatch, position):
+    """Behind one of them, its 64 stops would take 0.9 s longer."""
+    cluster, _ = start_pipeline(stand_in, monkeypatch, (*BANDS, "constellation.plane_count=17"))
+    chunks = record_messages(monkeypatch, PrefillChunk)
+
+    def measure_short_prompt(seed):
+        start_time, stream = cluster.now, open_stream(cluster, create_token_ids(21, seed), 1)
+        stream.check_reply()
+        return stream.times[0] - start_time
+
+    long = open_stream(cluster, create_token_ids(101), 1)
+    cluster.wait_until(lambda: chunks and max(chunk.position for chunk in chunks[-64:]) >= position, 5)
+    duration_s = measure_short_prompt(1)
+    long.check_reply()
+    assert duration_s < measure_short_prompt(2) + 0.3
+
+
 def test_entrance_orders_prompts_by_tier_and_length_and_starves_none(tiny_model, monkeypatch):
     """The flex prompt waits for 11 s, which exceeds the progress timeout."""
     cluster, _ = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)

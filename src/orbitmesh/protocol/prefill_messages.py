@@ -47,8 +47,8 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rebuilt_positions: tuple[int, ...] = ()
     """By layer, the leading positions whose rows a surviving holder had reported at the last loss."""
     awaited_position: int = -1
-    """In a plan that is repeated for lack of reports, the first unfinished chunk. The workers then list the
-    chunks that they have sent."""
+    """In a plan that follows a loss or a lack of reports, the first unfinished chunk. The workers then list
+    the chunks that they have sent."""
     is_repeated: bool = False
     """Whether every receiver has been sent a plan before. One without the run replies with HolderAbsent."""
 

@@ -148,7 +148,8 @@ class PrefillJob:
     def replace_workers(self, workers: Workers, lost_satellites: Collection[int]) -> None:
         """The new workers copy the rows of the old ones, which send their waiting chunks on.
 
-        The chunks of a lost worker are sent again by the workers before it.
+        The chunks of a lost worker are sent again by the workers before it. It may also have been relaying
+        other chunks, so all workers compare what they have sent and received.
         """
         plan = self._plan
         lost = (self._receivers.keys() & lost_satellites).difference(workers)
@@ -166,9 +167,11 @@ class PrefillJob:
             key for task in tasks for key in (plan.workers[task], *workers[max(task - 1, 0) : task + 1])
         }
         # Old and new workers may be far apart, so a chain would reach the last ones seconds later.
-        self._send_plan(sorted(receivers - lost), chain_length=1)
+        awaited_position = self.row_count if lost else -1
+        self._send_plan(sorted(receivers - lost), chain_length=1, awaited_position=awaited_position)
         if lost:
-            self._send_plan(key for key in self.list_workers() if key not in receivers)
+            others = (key for key in self.list_workers() if key not in receivers)
+            self._send_plan(others, awaited_position=awaited_position)
 
     def rebuild_layers(self, layers: set[int], lost_satellites: set[int]) -> None:
         """The workers of layers lack their finished rows, as after a restart. Each layer gets one attempt."""
