@@ -77,6 +77,19 @@ def test_prompts_take_idle_pipelines(tiny_model):
     assert len(set(list_workers(driver, streams))) == 4
 
 
+def test_short_prompt_avoids_the_pipeline_of_the_slowest_prompt(tiny_model):
+    driver = SchedulerDriver(tiny_model, *SLICED_BANDS)
+    list_workers(driver, [])
+    streams = [create_prompt(key, 200) for key in range(len(driver.scheduler.list_pipelines()))]
+    list_workers(driver, streams)
+    *workers, first_choice = list_workers(driver, [*streams, create_prompt(100, 40)])
+    slow_key = workers.index(first_choice)
+    streams[slow_key] = create_prompt(slow_key, 1000)
+    list_workers(driver, streams)
+    *workers, second_choice = list_workers(driver, [*streams, create_prompt(101, 40)])
+    assert second_choice in workers and second_choice != workers[slow_key]
+
+
 def test_lost_stop_is_replaced_at_once_and_no_other_moves(tiny_model):
     driver, streams = SchedulerDriver(tiny_model, *SLICED_BANDS), [create_prompt(0)]
     (workers,) = list_workers(driver, streams)

@@ -44,6 +44,16 @@ def search_hop_delays(graph: LinkGraph, link_delays: FloatArray, spares: IntArra
 
 
 @compile_cached
+def sum_hop_delays(graph: LinkGraph, link_delays: FloatArray, stops: IntArray) -> float:
+    """Return the sum of the route delays between consecutive stops."""
+    search, total_s = create_search(len(graph.offsets) - 1), 0.0
+    for index, stop in enumerate(stops[1:]):
+        continue_search(graph, link_delays, search, index, [(0.0, stops[index], -1)], stop, -1)
+        total_s += search.delays[stop] if search.numbers[stop] == index else DISTANT_HOP_S
+    return total_s
+
+
+@compile_cached
 def count_unused_spares(kinds: IntArray, stops: Records) -> int:
     """Return the spares after the last stop if each takes the first possible one, or a negative number."""
     index = -1
@@ -100,4 +110,5 @@ def compile_layout_search(graph: LinkGraph) -> None:
     """Compile now, so that a station that becomes the scheduler does not wait for the compiler."""
     spares, stops = np.zeros(0, np.int64), np.zeros(0, STOP_DTYPE)
     count_unused_spares(spares, stops)
+    sum_hop_delays(graph, np.zeros(1), spares)
     assign_stops(spares, spares, search_hop_delays(graph, np.zeros(1), spares), np.zeros((0, 0)), stops)

@@ -17,6 +17,8 @@ from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 
 MAX_STARTED_PER_LAYER = 4
 """More positions between the first and the last layer are queued at a slow stop, and count as unstarted."""
+SLOW_PROMPT_S = 4.0
+"""A delay to a prompt that needs longer at its entrance counts in proportion, which shortens the tail."""
 LOWER_TIER_SHARE = 0.1
 """A prompt of a lower tier delays another by about this share, with its overdue and its started chunks."""
 
@@ -50,6 +52,16 @@ class Prompt:
     def get_queue_time(self, prompts: Iterable["Prompt"]) -> float:
         """Return the work of prompts that precedes this one, and the time by which it delays the others."""
         return sum(self._get_delay(other) for other in prompts if other is not self)
+
+    def get_tail_cost(self, prompts: Iterable["Prompt"], now: float) -> float:
+        """Return the extra cost of delaying the slowest of prompts. No key gives way for another's tail."""
+        costs = (
+            self._get_delay(other) * ((now - other._arrival_time + other.work_s) / SLOW_PROMPT_S - 1)
+            for other in prompts
+            if other.sort_key > self.sort_key
+            and other.stream.requirements.scope == self.stream.requirements.scope
+        )
+        return max([0.0, *costs])
 
     def _get_delay(self, other: "Prompt") -> float:
         own_item, item = self.stream.requirements, other.stream.requirements

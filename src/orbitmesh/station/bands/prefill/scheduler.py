@@ -13,6 +13,7 @@ from orbitmesh.station.bands.prefill.boards import Boards, Region
 from orbitmesh.station.bands.prefill.chunk_size import choose_chunk_size
 from orbitmesh.station.bands.prefill.holder_pipeline import plan_holder_pipeline
 from orbitmesh.station.bands.prefill.layout import PipelineLayout
+from orbitmesh.station.bands.prefill.layout_search import sum_hop_delays
 from orbitmesh.station.bands.prefill.pipeline import Pipeline, PipelineDepths
 from orbitmesh.station.bands.prefill.prompt import Prompt
 from orbitmesh.station.bands.scheduler.backlog import MAX_SLACK_S, Backlog, WaitingWork
@@ -25,7 +26,7 @@ LAYOUT_INTERVAL_S = 0.25
 SEAT_LEAD_S = 2.0
 MIN_LENDING_WAIT_S = 4.0
 """The lane of a prompt that waits longer counts as spares, until SEAT_LEAD_S before its last chunk starts."""
-COPY_COST = 0.02
+COPY_COST = 0.01
 """The cost of copying one position's rows over one second of route delay, in seconds."""
 COLUMN_DELAY_S = 0.02
 """A copy along a ring shares its links with pairs, so each column counts as this much more delay."""
@@ -98,11 +99,11 @@ class PrefillScheduler:
                 or prompt.pipeline.region != regions[prompt]
                 or (prompt.holder_workers and not prompt.can_keep_holders(regions[prompt]))
             ):
-                self._join_pipeline(prompt, self._choose_pipeline(prompt, regions[prompt])[0])
+                self._join_pipeline(prompt, self._choose_pipeline(prompt, regions[prompt], now)[0])
                 self._consider_holders(prompt)
                 yield
         if is_review:
-            self._transfer_prompt()
+            self._transfer_prompt(now)
         for prompt in prompts:
             self._update_stream(prompt, prompt.choose_workers(), now)
 
@@ -168,7 +169,7 @@ class PrefillScheduler:
             for prompt, region in regions.items()
         ) or any(map(self._layout.needs_repair, {prompt.pipeline for prompt in regions if prompt.pipeline}))
 
-    def _choose_pipeline(self, prompt: Prompt, region: Region) -> tuple[Pipeline, float]:
+    def _choose_pipeline(self, prompt: Prompt, region: Region, now: float) -> tuple[Pipeline, float]:
         """Return the pipeline with the least cost in seconds, and that cost."""
         stream, boards = prompt.stream, self._boards
         assert stream.placement is not None
@@ -185,12 +186,14 @@ class PrefillScheduler:
             copy_costs += COPY_COST * count * delays
         # A substitute for an owner without memory has other work, and halves the prompt's speed.
         lacks_room = self._cell.budget.count_fitting_layers(requirements) <= 0
+        graph, link_delays = self._cell.context.contact_plan.graph, self._cell.view.get_link_delays()
         costs = {}
         for pipeline in (item for item in self._queues if item.region == region):
             owners = list(list_owners(pipeline.workers))
             costs[pipeline] = (
                 self._get_time(prompt, pipeline) * (1 + lacks_room[owners].any())
-                + self._depths.hop_s * len(set(pipeline.workers))
+                + pipeline.slowdown * prompt.get_tail_cost(self._queues[pipeline], now)
+                + sum_hop_delays(graph, link_delays, self._depths.list_stops(pipeline))
                 + float(copy_costs[owners].mean())
             )
         return min(costs.items(), key=lambda item: item[1])
@@ -221,7 +224,7 @@ class PrefillScheduler:
         prompt.pipeline = pipeline
         self._queues[pipeline].append(prompt)
 
-    def _transfer_prompt(self) -> None:
+    def _transfer_prompt(self, now: float) -> None:
         """If a pipeline is idle, offer it to the prompt that would take the longest."""
         idle_regions = {pipeline.region for pipeline, prompts in self._queues.items() if not prompts}
         times = [
@@ -233,7 +236,7 @@ class PrefillScheduler:
         if times:
             time_s, prompt, present = max(times, key=lambda item: item[0])
             if time_s > TRANSFER_COST_S:
-                pipeline, cost_s = self._choose_pipeline(prompt, present.region)
+                pipeline, cost_s = self._choose_pipeline(prompt, present.region, now)
                 if cost_s + TRANSFER_COST_S + prompt.get_copy_time() < time_s and pipeline is not present:
                     self._join_pipeline(prompt, pipeline)
 
