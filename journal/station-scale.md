@@ -1,7 +1,7 @@
 # The busiest station of a large fleet
 
 With 4,000 sessions on `lumara-10x`, the busiest of 48 stations has about 690 streams, 1,350 tokens/s and 6 new streams a second. The target was half a core
-and a p99 gap within 50 ms of the satellites' own. **One process now carries that load, and misses both limits:** see [the result](#result).
+and a p99 gap within 50 ms of the satellites' own. **One process carries that load, and misses both limits:** see [the result](#result). Such a station now has [workers](station-workers.md).
 
 Every figure is a single run on a 32-core machine that other work kept busy. A plain Python loop took 0.8 s per 10 million additions then, and the profile is bound by memory.
 An idle machine should need less CPU, but that was not measured.
@@ -70,16 +70,5 @@ In a smaller run, the extra ones were mostly reads of pending usage.
 
 ## Several processes per station
 
-Not built. The remaining profile is flat: the etcd client has 14% and its replies' TLS 4%, HTTP 13%, a token before its save 13% and after it 8%, starting streams 13%, and the status 4%.
-Two workers should meet half a core, and three leave slack. The smallest design makes each worker a node of the terrestrial network, so that workers cooperate as stations already do.
-
-| Part | Design |
-| --- | --- |
-| Ids | Worker 0 keeps the station's node id and its antennas. The others get ids after the stations', and appear in claims, key counts and requirements as stations without links |
-| HTTP | All listen on one port with `SO_REUSEPORT`. A resume at another worker follows or takes over the stream, as at another station |
-| To satellites | A worker sends its packets to worker 0 through the host's inbox, and that forwards them with the station as their source |
-| From satellites | The low bits of a run id name its worker. Worker 0 reads only that field and passes the payload on. Replies without a run go to worker 0 |
-| Shared work | Only worker 0 serves satellites, checks the lanes' health, settles usage and sweeps. It forwards broadcasts, so peers send one batch per station |
-| Failure | A lost worker is a lost station for its connections. Without worker 0, the others have no link, and delegate |
-
-Workers split the store's groups, so the station's requests to etcd multiply by their number. Each also keeps its own prefix index.
+The remaining profile was flat: the etcd client had 14% and its replies' TLS 4%, HTTP 13%, a token before its save 13% and after it 8%, starting streams 13%, and the status 4%.
+[Workers](station-workers.md) followed from that.

@@ -148,7 +148,7 @@ one or two packs of its page beside the range of token keys, so it is still one 
 
 ## Groups
 
-The interval is 2 ms times the square of the load, up to 25 ms. A load of 1 is 250 transactions/s at the station or 600 streams in the cluster, so the main job keeps its 2 ms.
+The interval is 2 ms times the square of the load, up to 25 ms. A load of 1 is 250 transactions/s at the station or 600 streams in the cluster, so the main job keeps its 2 ms. Where stations have workers, it is [50 transactions/s](station-workers.md#store-requests).
 
 | Signal | Consequence (calculated) |
 | --- | --- |

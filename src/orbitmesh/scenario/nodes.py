@@ -12,7 +12,7 @@ STORE_COUNT = 3
 SATELLITES_PER_WORKER = 1100
 """The default cell. A smaller service.cell_size adds no load, and so no workers."""
 MAX_DEFAULT_WORKER_COUNT = 8
-"""With more workers, the relay in the station's main process is the limit (journal/station-scale.md)."""
+"""With more workers, the relay in the station's main process is the limit (journal/station-workers.md)."""
 
 
 def get_worker_count(scenario: Scenario) -> int:

@@ -1,7 +1,7 @@
 """Which process of a station takes a new client connection, and how many workers the station needs.
 
 Workers start only when the load needs them, because each costs the other processes its broadcasts, and
-splits the station's store requests (journal/station-scale.md).
+splits the station's store requests (journal/station-workers.md).
 """
 
 import math
