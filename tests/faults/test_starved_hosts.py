@@ -5,8 +5,8 @@ At full size, `orbitmesh bench lumara --workload faults --store etcd` has these 
 
 import pytest
 
+from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.holder_messages import RowsHeld
-from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.station.admission.congestion_window import MIN_SIZE
 from tests.support.mesh_client import (
@@ -45,7 +45,7 @@ def test_stalled_streams_wait_for_the_end_of_congestion(tiny_model, monkeypatch,
     """Every pass is lost. Only MIN_SIZE streams restart, and their reports show the state of the hosts."""
     cluster, streams = start_congested_streams(tiny_model)
     with monkeypatch.context() as patch:
-        filter_messages(patch, lambda _network, _destination, message: not isinstance(message, TokenReport))
+        filter_messages(patch, lambda _network, _destination, message: not isinstance(message, GroupHandoff))
         cluster.run_for(0.5)
     set_lateness(cluster, 0.02 if is_congestion_lasting else 0.0)
     start_time = cluster.now

@@ -85,7 +85,7 @@ class RunIdle(LazyMessage):
 
 
 class TokenLogRequest(LazyMessage):
-    """Asks for a TokenReport of reply_run_id for each logged token of another station's run."""
+    """Asks for a TokenReport of reply_run_id for each logged token of run_id."""
 
     run_id: int
     reply_run_id: int

@@ -65,6 +65,9 @@ class StallDetector:
         """Shorten the deadline, because a later token has arrived first."""
         self._deadline = min(self._deadline, now + REORDER_TIMEOUT_S)
 
+    def expect_report(self, deadline: float) -> None:
+        self._deadline = deadline
+
     def expect_repaired_token(self, now: float, token_time_s: float) -> None:
         """Shorten the deadline after the report of a failed member, which follows any repair by its group."""
         self._deadline = min(self._deadline, now + self._backoff * token_time_s)

@@ -1,4 +1,4 @@
-"""The tokens that this satellite has last reported, for a station that takes over from a lost one."""
+"""The tokens that this satellite has last reported, for a station that has missed them or takes over."""
 
 from collections import deque
 from typing import Final

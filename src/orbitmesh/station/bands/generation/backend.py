@@ -159,6 +159,7 @@ class BandBackend:
             return
         client, lost = self._clients[message.cell], self._services.lost_satellites
         previous_losses, new_losses = client.offer.lost_satellites, message.lost_satellites - lost
+        has_new_silence = not message.silent_satellites <= client.offer.silent_satellites
         client.record_offer(message)
         if message.lost_satellites != previous_losses:
             lost.clear()
@@ -169,6 +170,8 @@ class BandBackend:
         for generation in self._list_running() if new_losses else ():
             if not new_losses.isdisjoint(generation.list_satellites()):
                 generation.handle_losses(new_losses)
+        for generation in self._list_running() if has_new_silence else ():
+            generation.may_lack_reports = True
         for key in message.stranded_keys:
             if generation := self._find_generation(key, message.cell):
                 self._move_generation(generation)

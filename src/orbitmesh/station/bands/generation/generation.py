@@ -12,7 +12,7 @@ from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
 from orbitmesh.protocol.run_messages import PrefillProgress, RunFailed, RunRejected, TokenReport
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
-from orbitmesh.protocol.timeouts import DETOUR_TIMEOUT_S
+from orbitmesh.protocol.timeouts import DETOUR_TIMEOUT_S, MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S
 from orbitmesh.station.admission.queue import MAX_QUEUE_TIME_S
 from orbitmesh.station.bands.generation.earlier_run import EarlierRun
@@ -70,6 +70,10 @@ class BandGeneration(GenerationBase):
         self.cell = 0
         """The cell whose scheduler places it. Only BandBackend writes it."""
         self.phase = Phase.WAITING
+        self.may_lack_reports = False
+        """Whether satellites have fallen silent since the last token. Reports may be routed to them."""
+        self._awaited_position = -1
+        """The last one whose report was requested instead of a restart."""
         self._placement: Placement | None = None
         self._earlier_run: EarlierRun | None = None
         self._deferred_placement: Placement | None = None
@@ -218,18 +222,19 @@ class BandGeneration(GenerationBase):
             if now > self._start_time + MAX_QUEUE_TIME_S:
                 self.fail(StreamError("overloaded", "Every lane is at capacity. Retry later."))
             return
+        host_delay_s = self._services.window.host_delay_s
         has_loss = self.has_output and self._replicas.is_recovering_from_loss()
         self._may_restart = may_restart = may_restart or has_loss
         if self.has_output and not may_restart and self.needs_recovery(0.0):
             self._stalls.restart_progress_timeout(now)  # Its connections have their own deadline.
-            self.routes.probe_holders(len(self.token_ids))
+            self.routes.request_tokens(len(self.token_ids), MEMBER_TIMEOUT_S + host_delay_s)
         if self._fail_if_prefill_stalled(now):
             return
         self._replicas.check_replies(is_decoding, may_restart)
         self._prefill.repeat_requests(expects_reports=self.phase is Phase.PREFILLING)
-        if may_restart and self.needs_recovery(
-            0.0 if has_loss and is_decoding else self._services.window.host_delay_s
-        ):
+        if may_restart and is_decoding and self._has_overdue_reports():
+            self._request_missing_tokens(MEMBER_TIMEOUT_S)
+        if may_restart and self.needs_recovery(0.0 if has_loss and is_decoding else host_delay_s):
             self._restart_run()
         elif is_decoding and self._replicas.is_settled(self._placement):
             if may_restart and not self._replicas.awaits_replies():
@@ -306,16 +311,31 @@ class BandGeneration(GenerationBase):
             self._pass_start_time = now
             self._stalls.expect_token(now, self._services.token_time_s)
         elif self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
-            self._pass_start_time = now
+            self._pass_start_time, self.may_lack_reports = now, False
             self._stalls.expect_token(now, self._services.token_time_s)
             if (len(self.token_ids) - len(self.request.prompt_token_ids)) % CONTEXT_REPORT_STEP == 1:
                 self._services.changed_keys[self.key] = None
             if report.absent_members:
                 self.routes.renew_route(self._services.token_time_s)
+        elif report.token.sequence_number > len(self.token_ids) and not self.is_stopped:
+            self._request_missing_tokens(RESEND_INTERVAL_S)
         if self.check_time > -math.inf:
             self.check_time = self._stalls.get_next_deadline()
             if self.routes.route and self._services.prefixes.is_renewal_due(self.stream_id):
                 self._replicas.announce_prefixes(self.routes.route)
+
+    def _has_overdue_reports(self) -> bool:
+        """A lane with a lost holder has more probably lost its pass."""
+        if not (self.may_lack_reports and self.needs_recovery(0.0)):
+            return False
+        return self._services.lost_satellites.isdisjoint(chain(*self._replicas.list_holders()))
+
+    def _request_missing_tokens(self, timeout_s: float) -> None:
+        """The lane may only have lost reports. Its restart waits for timeout_s, once for each position."""
+        self.routes.request_tokens(len(self.token_ids), RESEND_INTERVAL_S)
+        if self._awaited_position != len(self.token_ids):
+            self._awaited_position = len(self.token_ids)
+            self._stalls.expect_report(self._environment.now + timeout_s)
 
     def _record_change(self) -> None:
         """Have the next tick check the generation, and the next report to the scheduler include it."""

@@ -17,8 +17,7 @@ from orbitmesh.protocol.decode_messages import (
     RouteUpdate,
 )
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
-from orbitmesh.protocol.link_messages import NeighborProbe
+from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S, TokenLogRequest
 from orbitmesh.protocol.timeouts import PREFILL_STALL_S
 from orbitmesh.routing.network import Network
 
@@ -33,7 +32,8 @@ class RouteSender:
         self._run_id = 0
         self.trailing_pass: GroupHandoff | None = None
         """The run's first pass, if it was sent before the members had their rows, until the run decodes."""
-        self._version = self._probed_position = -1
+        self._version = -1
+        self._request_time = -math.inf
         self._plan: LanePlan | None = None
         self._epoch_times: dict[tuple[int, int], float] = {}
         """By (band, epoch), the time until which a pass may use that plan."""
@@ -140,12 +140,15 @@ class RouteSender:
             self.route = replace(route, version=self._take_version(), start_time=now + ROUTE_LEAD_S)
             self._send_update([key for group in self.groups for key in group], self.end_position, False)
 
-    def probe_holders(self, position: int) -> None:
-        """Have their neighbors find the silent ones among the route's holders, once for each position."""
-        if self.route and position != self._probed_position:
-            self._probed_position = position
+    def request_tokens(self, position: int, interval_s: float) -> None:
+        """Have the holders repeat their reports from position on, unless they were asked within interval_s.
+
+        The last ring has none, but the request makes the neighbors of a silent holder report it.
+        """
+        if self.route and self._environment.now >= self._request_time + interval_s:
+            self._request_time = self._environment.now
             for holder in chain(*self.route.holders):
-                self._network.send(holder, NeighborProbe(0))
+                self._network.send(holder, TokenLogRequest(self._run_id, self._run_id, position))
 
     def extend_credit(self, end_position: int) -> None:
         self._send_update(self.groups[0], end_position, is_urgent=True)
