@@ -57,7 +57,10 @@ which suggests a slower host. The cause was not established. The recovery also r
 ## Shorter paths of copies
 
 A reply to a copy looked up its route, replaced its timer and drew a random number per request. Both ends hashed the same token ids for every layer, and each written row
-read two more objects of its layer. d88a8d6 removes those. It has no run of its own.
+read two more objects of its layer. d88a8d6 removes those.
+
+It has no run of its own. In profiles of two full-size runs, the later with eight launchers and 3405bee, the handler of replies fell from 5.7 to 3.5% of the satellites' CPU.
+The unchanged start of a pass fell from 4.6 to 3.9%, so the gain is about 1.5%. Storing a mirror gained nothing: 1.7 and 1.8%.
 
 ## One cell of lumara-10x
 
