@@ -8,6 +8,8 @@ from orbitmesh.protocol.decode_messages import GroupHandoff, Lane
 from orbitmesh.protocol.holder_messages import HoldRows, RowsHeld, WorkerChain
 from orbitmesh.protocol.kv_messages import RowsRefusal, RowsReply, RowsRequest
 from orbitmesh.protocol.run_messages import PrefillProgress
+from orbitmesh.satellite.bands.decode.pass_output import PassOutput
+from orbitmesh.satellite.bands.decode.pass_queue import PassQueue
 from orbitmesh.station.bands.generation.generation import BandGeneration
 from tests.support.mesh_client import (
     create_token_ids,
@@ -16,7 +18,7 @@ from tests.support.mesh_client import (
     open_stream,
     record_messages,
 )
-from tests.support.mesh_cluster import BANDS, start_mesh
+from tests.support.mesh_cluster import BANDS, PAIR_PRICE, start_mesh
 from tests.support.pipelines import list_plans, move_layer, override_workers
 
 ROW_COUNT = 20
@@ -105,3 +107,38 @@ def test_pass_that_waits_for_rows_delays_no_other_stream_and_ends_in_phase(stand
     assert second.times[-1] < first.times[-1]
     gaps = [later - earlier for stream in (first, second) for earlier, later in pairwise(stream.times)]
     assert max(gaps) < 1.15 * normal_gap_s, (normal_gap_s, gaps)
+
+
+def test_other_stream_preempts_no_head_of_a_trailing_pass(tiny_model, monkeypatch):
+    """The first ring would wait for that candidate until its timeout, and so delay both streams."""
+    cluster = start_mesh(tiny_model, None, *BANDS, f"service.spare_price={PAIR_PRICE}")
+    decoding, timeouts, held = open_stream(cluster, create_token_ids(3), 30), [], []
+    decoding.wait_for_tokens(2)
+    trailing_ids, head_times, compute_candidate = set(), [], PassOutput.compute_candidate
+
+    def release_stage_during_head(network, destination, message):
+        if not isinstance(message, GroupHandoff) or head_times:
+            return True
+        is_head = destination in message.route.lane.groups[0]
+        if message.is_trailing:
+            trailing_ids.add(message.run_id)
+        elif message.run_id in trailing_ids and is_head:
+            head_times.append(cluster.now)
+            for arguments in held:
+                cluster.call_at(cluster.now, cluster.call_node, arguments[0]._node_id, send, *arguments)
+        elif trailing_ids and not is_head:
+            held.append((network, destination, message))
+            return False
+        return True
+
+    send = filter_messages(monkeypatch, release_stage_during_head)
+    monkeypatch.setattr(
+        PassOutput,
+        "compute_candidate",
+        lambda *arguments: timeouts.append(1) or compute_candidate(*arguments),
+    )
+    # As if each stage's last rows arrived just after the start of its turn.
+    monkeypatch.setattr(PassQueue, "_promote_trailing_pass", lambda *_: None)
+    open_stream(cluster, create_token_ids(3, 1), 1).check_reply()
+    decoding.check_reply()
+    assert held and not timeouts

@@ -154,6 +154,9 @@ class PassRunner:
         if is_head_start and current.ring:
             self._output.send_state(run, current, run.get_route(current.handoff.route, self._environment.now))
             self._queue.end_stage(run)
+            if run.priority == inf:
+                # The first ring waits for this candidate with its board, so no stage may preempt it.
+                self._queue.enqueue_run(run, -inf)
         return True
 
     def _get_stop_step(self, run: DecodeRun, current: GroupPass) -> int:
