@@ -38,6 +38,9 @@ physical input exists earlier. The change had no test. One now fails without it,
 Of eight seeds that had raised the alarm, two still did on the nearest commit before the change, and both pass with only that change added.
 The other six did not reproduce there, and all eight pass with it.
 
+[Deferred units](deferred-units.md) made the bound finer. Keys and values, the rest of a unit's input, and its two column ranges each count from the first result that needs them.
+A join must have both ranges of a unit exactly once, and the next step cannot start before a borrowed core could have followed its KV rows. Seven more faults are planted for that.
+
 ## What the audit found
 
 Simulated: `small` with 12 planes, Lumara's board, 24 sessions for 40 s, about 207,000 steps.
