@@ -38,9 +38,16 @@ A request to etcd costs its process about 3 ms, and was 55% of a worker's CPU. T
 - Multiplying a worker's rate by its station's process count (f36261f) fixed only the highest load. Between 100 and 900 tokens/s, processes still took 0.5 to 0.8 cores.
 - Where stations have workers, groups now begin at 50 transactions/s (0b719b8). A process sends at most 60 requests/s (calculated), and a gap grows by at most 25 ms.
 
+Wrong guess: that larger groups would cost latency. One process of `lumara-4x` at 287 tokens/s, measured alternately three times each on shared cores:
+
+| Groups begin at | The station (cores) | etcd (cores) | p99 gap (ms) |
+| --- | --- | --- | --- |
+| 250 transactions/s | 0.75, 0.80, 0.74 | 0.86, 0.93, 0.80 | 560, 548, 535 |
+| 50 | 0.38, 0.39, 0.39 | 0.39, 0.41, 0.41 | 512, 514, 523 |
+
 ## Results
 
-Measured on real processes with `benchmarks.station_load`, mock satellites and etcd on tmpfs, on 16 cores of their own beside 16 busy ones. Each row is one run, in windows of 10 s. No request was refused.
+Measured on real processes with `benchmarks.station_load`, mock satellites and etcd on tmpfs, on 16 cores of their own beside 16 busy ones. Each row is one run, in windows of 10 s. No request was refused with workers. af8575e is before the larger groups.
 
 | Load | Commit | Tokens/s | Main process (cores) | Worker | Scheduler | p99 gap (ms) |
 | --- | --- | --- | --- | --- | --- | --- |
