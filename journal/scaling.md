@@ -138,3 +138,19 @@ show neither the relays' load nor lateness, and no real satellites have run more
 **The size.** At the 47 ms per token [above](#lumara-on-eight-hosts), the satellites need 113 cores (calculated). Lateness rises steeply on a host that is over half busy, and the 32 bands
 divide among 16 or 32 hosts. So 32 hosts of 8 cores get one band each, and would be 44% busy, where 16 would be 88%. Stations and etcd need about 25 cores, and get four hosts of 8 without
 satellites. The clients get one of 4. That makes 292 cores.
+
+### Run 1: 32 hosts of satellites, and a collapse
+
+391cb65, seed 61, on virtual machines with AMD Zen 4 cores, whose traffic crosses software tunnels. All 37 hosts were ready after 72 s. **The run failed.**
+
+| Seconds | Tokens/s | ITL p50 / p99 | Satellites' CPU per token | Steal | Refusals and errors |
+| --- | --- | --- | --- | --- | --- |
+| 20 to 40, in the ramp | 833 | 479 / 912 ms | 51 ms | 72 cores | 0 |
+| 60 to 80 | 1,885 | 479 / 828 ms | 34 ms | 52 cores | 0 |
+| 80 to 95 | 2,168 | 480 / 1,099 ms | 37 ms | 61 cores | The first ones |
+| 100 to 360 | 1,039, and 288 at the end | 490 / 1,849 ms | 91 ms | 47 cores | 9,744 requests in the whole run |
+
+The estimate of the CPU was too high, and I had not expected the steal. From 80 to 95 s the satellites' hosts computed for 29 to 52% of the time, and the hypervisor withheld 21% more on average, and up to 56%.
+On the earlier eight hosts that was 4%. So the median host was 58% busy and the worst 93%.
+
+**Run 2 therefore has 64 hosts of satellites,** one for each band of each cell, which halves their load. Stations get six hosts, and etcd three of 4 cores: 576 cores in all. It asks the same two questions.
