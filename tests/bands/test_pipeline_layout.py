@@ -77,6 +77,16 @@ def test_prompts_take_idle_pipelines(tiny_model):
     assert len(set(list_workers(driver, streams))) == 4
 
 
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_prompt_prefers_the_pipeline_that_already_copies_its_prefix(tiny_model, is_shared):
+    """The two prompts' sources are at opposite ends of the shell."""
+    driver = SchedulerDriver(tiny_model)
+    first = replace(create_prompt(0, 4), context_length=1029, anchor=0, segment_digests=(0,) * 8)
+    second = replace(first, key=1, anchor=68, segment_digests=(0 if is_shared else 1,) * 8)
+    first_workers, second_workers = list_workers(driver, [first, second])
+    assert (first_workers == second_workers) == is_shared
+
+
 def test_short_prompt_avoids_the_pipeline_of_the_slowest_prompt(tiny_model):
     driver = SchedulerDriver(tiny_model, *SLICED_BANDS)
     list_workers(driver, [])

@@ -12,6 +12,7 @@ from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION
 from orbitmesh.station.bands.prefill.boards import MIN_IDLE_SHARE, NO_MEMORY_COST, Boards, Region
 from orbitmesh.station.bands.prefill.pipeline import Pipeline
 from orbitmesh.station.bands.scheduler.backlog import WaitingWork
+from orbitmesh.station.bands.scheduler.cached_rows import count_common_rows
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 
@@ -80,6 +81,15 @@ class Prompt:
         costs, requirements = self._cell.context.costs, self.stream.requirements
         row_count = requirements.count_copied_rows(self.unstarted_count)
         return costs.get_transmission_time(costs.kv_row_bytes) * row_count
+
+    def count_unshared_rows(self, prompts: Iterable["Prompt"]) -> int:
+        """Return the cached rows that the owners of prompts would have to copy for this one."""
+        item = self.stream.requirements
+        counts = (
+            count_common_rows(item, other.stream.requirements) for other in prompts if other is not self
+        )
+        shared_count = max([item.spread_count, *counts]) - item.spread_count
+        return max(item.count_copied_rows(self.unstarted_count) - shared_count, 0)
 
     def can_keep_holders(self, region: Region) -> bool:
         """Return False if one of holder_workers has failed, lacks memory, or has no time for the rest."""

@@ -174,29 +174,30 @@ class PrefillScheduler:
         stream, boards = prompt.stream, self._boards
         assert stream.placement is not None
         requirements, origin = stream.requirements, stream.placement.lane.groups[0][0]
-        row_counts: dict[int, FloatArray | float] = {origin: TRAILING_ROW_COUNT}
+        trailing_costs = TRAILING_ROW_COUNT * self._get_copy_costs(origin)
+        history_costs = np.zeros(len(boards.rings))
         if requirements.anchor in self._cell.view.coordinates:
-            row_count = requirements.count_copied_rows(prompt.unstarted_count)
-            # The prompts of one prefix share each pipeline's copy, and the pipelines pass it on.
-            sharer_count = sum(item.requirements.anchor == requirements.anchor for item in self._prompts)
-            row_counts[requirements.anchor] = row_count * stream.get_missing_shares() / sharer_count
-        copy_costs = np.zeros(len(boards.rings))
-        for source, count in row_counts.items():
-            delays = boards.get_delays(source) + COLUMN_DELAY_S * abs(boards.columns - boards.columns[source])
-            copy_costs += COPY_COST * count * delays
+            history_costs = stream.get_missing_shares() * self._get_copy_costs(requirements.anchor)
         # A substitute for an owner without memory has other work, and halves the prompt's speed.
         lacks_room = self._cell.budget.count_fitting_layers(requirements) <= 0
         graph, link_delays = self._cell.context.contact_plan.graph, self._cell.view.get_link_delays()
         costs = {}
         for pipeline in (item for item in self._queues if item.region == region):
             owners = list(list_owners(pipeline.workers))
+            row_count = prompt.count_unshared_rows(self._queues[pipeline])
             costs[pipeline] = (
                 self._get_time(prompt, pipeline) * (1 + lacks_room[owners].any())
                 + pipeline.slowdown * prompt.get_tail_cost(self._queues[pipeline], now)
                 + sum_hop_delays(graph, link_delays, self._depths.list_stops(pipeline))
-                + float(copy_costs[owners].mean())
+                + float((trailing_costs[owners] + row_count * history_costs[owners]).mean())
             )
         return min(costs.items(), key=lambda item: item[1])
+
+    def _get_copy_costs(self, source: int) -> FloatArray:
+        """Return the cost of copying one position's rows from source to each satellite."""
+        columns = self._boards.columns
+        delays = self._boards.get_delays(source) + COLUMN_DELAY_S * abs(columns - columns[source])
+        return np.asarray(COPY_COST * delays)
 
     def _consider_holders(self, prompt: Prompt) -> None:
         """Take the prompt out of its pipeline's queue, if its prefix's holders would finish it sooner."""

@@ -26,6 +26,12 @@ def is_copy_hidden(context: NodeContext, plan: LanePlan, row_count: int) -> bool
     return get_ring_copy_time(context, plan, row_count) <= HIDDEN_COPY_S
 
 
+def count_common_rows(stream: StreamRequirements, other: StreamRequirements) -> int:
+    """Return the rows of the leading segments that both prompts have."""
+    pairs = zip(stream.segment_digests, other.segment_digests, strict=False)
+    return SEGMENT_ROW_COUNT * sum(1 for _ in takewhile(lambda pair: pair[0] == pair[1], pairs))
+
+
 def estimate_copy_times(
     context: NodeContext, plan: LanePlan, stream: StreamRequirements, others: Iterable[StreamRequirements]
 ) -> FloatArray | None:
@@ -39,11 +45,7 @@ def estimate_copy_times(
     missing_counts, digests = np.full(len(context.nodes.satellites), row_count), stream.segment_digests
     for other in others:
         if other.ready_holders and digests and other.segment_digests[:1] == digests[:1]:
-            pairs = zip(digests, other.segment_digests, strict=False)
-            common_count = SEGMENT_ROW_COUNT * sum(
-                1 for _ in takewhile(lambda pair: pair[0] == pair[1], pairs)
-            )
-            missing_count = max(row_count + stream.spread_count - common_count, 0)
+            missing_count = max(row_count + stream.spread_count - count_common_rows(stream, other), 0)
             for holder in other.ready_holders:
                 missing_counts[holder] = min(missing_counts[holder], missing_count)
     missing_counts[list(stream.source_holders)] = 0
