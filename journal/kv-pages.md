@@ -50,6 +50,23 @@ Without the shared cost, the last row's seed 3 gave 8.8 / 13.7 s, so that change
 - **Rotating the layers over all four holders** gained nothing once the tree existed (8.6 / 10.7 s against 8.1 / 10.7).
 - **What remains.** A waiting lane's base index still moves, and each new member starts its copy late. That is the 14.5 s. Nothing spreads a prefix before its users come, which the goal of 5 s needs.
 
+### Fewer pipelines
+
+Dividing a copy's cost among the prefix's prompts made every pipeline cheap. The burst then took about twelve, each with 786 MB from the source, although the lanes' copies ended last.
+A pipeline that has a prompt with the same leading segments now costs no copy of those, and any other the whole copy. These runs ended 15 s after the burst, and follow [the other changes of the choice](prefill-latency.md).
+
+| Seed | Divided cost: first tokens within 12 s, and the last one | No cost for a shared copy |
+| --- | --- | --- |
+| 1 | 14, over 15 s | 16, 9.0 s |
+| 2 | 3, over 15 s | 8, over 15 s |
+| 3 | 16, 10.6 s | 16, 10.3 s |
+| 4 | 4, over 15 s | 15, over 15 s |
+
+Seeds 2 and 3 ran a prototype that compared the prompts' sources instead of their segments. In seed 1 both gave the same times.
+
+**The lanes' copies still miss 12 s.** They form one chain along the source's band, on the links on which the first lanes start to decode. In the two traced runs most lanes moved by a column, after 0.4 or 4 s,
+and their new holders started late. In seed 2, some long copies were also replaced by copies from the owners after 3.9 s, for a reason that was not found.
+
 ## A short suffix on the holders
 
 Decoding the suffix on the lane would take 0.35 s per token at 6,000 rows, and copying those rows takes 12.6 s (calculated). A job's workers are only a tuple, so the scheduler

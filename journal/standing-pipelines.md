@@ -82,6 +82,8 @@ and the first chunk waited 0.06 s for copies on average. Other plans for all wor
 
 ## What still waits
 
+[A trace on real processes](prefill-latency.md) followed this section, and changed the yield.
+
 We expected stalls at moves, and planned to copy a moved owner's rows before the switch. A trace of every chunk showed otherwise. With direct plans, we found under 20 s in which a
 board had chunks and did not compute them, in 13,000 s of work (simulated; it counts gaps of over 0.15 s). Lost chunks were as rare: 1 job of 326 needed one sent again. Neither got more code.
 

@@ -100,4 +100,4 @@ The first run's phases are below. The second differs by at most 0.2 s up to 90%.
 
 Members were 92% busy and spares 54%. The slowest 1% had more work, and advanced at 39 positions/s instead of 7. Of the slowest 0.1% of the gaps, 41 of 119 were moves to another lane.
 
-The median is 2.7 times its limit, and nearly all of the excess is in prefill. A typical prompt needs 1.5 s of stop time to enter and cross a pipeline (calculated). Hops, queueing and copies of cached rows are the other 1.7 s, in shares that we did not measure.
+The median is 2.7 times its limit, and nearly all of the excess is in prefill. A typical prompt needs 1.5 s of stop time to enter and cross a pipeline (calculated). Hops, queueing and copies of cached rows are the other 1.7 s. [A later trace](prefill-latency.md) has their shares.
