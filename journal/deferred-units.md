@@ -110,3 +110,5 @@ The scheduler spends the rest on prefill: lanes with a third member fell from 23
 
 - Two streams that were seated together each fitted a third member's memory, but not both (c2f145d).
 - Two passes that left a ring at one instant had equal priorities. A trailing pass could then go first, which cost the other stream half a token (768b925).
+- A link that failed during the last ring's head cost 50 ms in the tests' shell, before these changes too: the first ring waited for its timeout, and then computed that half.
+  Each member of the pair now computes the half at once and sends it, which costs 18 to 27 ms (simulated).

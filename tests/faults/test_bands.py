@@ -7,6 +7,7 @@ from statistics import median
 import pytest
 
 from orbitmesh.emulation.faults import Fault
+from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.run_messages import TokenReport
@@ -59,6 +60,25 @@ def test_failed_pair_link_costs_one_token_little(tiny_model, monkeypatch, ring, 
     # One token pays for the slide, and one may pay for the move to the scheduler's next groups.
     assert gaps_s[-1] < median(gaps_s) + 0.05 and gaps_s[-3] < median(gaps_s) + 0.02
     assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
+
+
+def test_link_that_fails_during_the_last_rings_head_needs_no_timeout(tiny_model, monkeypatch):
+    cluster, stream = start_stream(tiny_model, f"service.spare_price={PAIR_PRICE}", max_tokens=30)
+    link, token_times = tuple(map(cluster.nodes.get_name, list_group(stream, 1))), {}
+    cut_times = []
+
+    def cut_link_at_head(_network, _destination, message):
+        if isinstance(message, TokenReport):
+            token_times.setdefault(message.token.sequence_number, cluster.now)
+        if isinstance(message, GroupHandoff) and message.step == 9 and token_times and not cut_times:
+            cut_times.append(cluster.now + 0.001)
+            cluster.call_at(cut_times[0], cluster.inject_fault, Fault(action="cut", links=[link, link[::-1]]))
+        return True
+
+    filter_messages(monkeypatch, cut_link_at_head)
+    stream.check_reply()
+    gaps_s = [later - earlier for earlier, later in pairwise(token_times.values())]
+    assert median(gaps_s) + 0.005 < gaps_s[0] < median(gaps_s) + 0.025
 
 
 @pytest.mark.parametrize(("spare_price", "phase_s"), [*((price, 0) for price in SPARE_PRICES), (0, 0.06)])

@@ -196,7 +196,10 @@ class Decoder:
     def _handle_link_change(self, neighbor: int, is_usable: bool) -> None:
         for run in [] if is_usable else self._queue.list_runs():
             if run.current and neighbor in run.current.list_adjacent_members():
-                if not self._repair.repair_group(run, may_defer=True) and run.current.memory.is_step_started:
+                is_repaired = self.runner.finish_head_alone(run) or self._repair.repair_group(
+                    run, may_defer=True
+                )
+                if not is_repaired and run.current.memory.is_step_started:
                     self._repair.request_shares(run)
                 self._advance_passes()
 

@@ -112,6 +112,30 @@ class PassRunner:
             self._queue.fail_run(self._queue.ready[0], error)
         self.advance_passes()
 
+    def finish_head_alone(self, run: DecodeRun) -> bool:
+        """Call when a pair has lost its link. Return whether the pass lacked only the last ring's candidate.
+
+        The member then computes that alone. The first ring would do the same only after its timeout.
+        """
+        current = run.current
+        assert current is not None
+        is_last_head = current.ring > 0 and current.step == self._head_step and len(current.group) == 2
+        if not (is_last_head and current is self._served_pass and current.awaits_shares()):
+            return False
+        now = self._environment.now
+        try:
+            self._charge_work(max(self._free_time, now) + self._output.compute_candidate(run, current))
+        except NumericRangeError as error:
+            self._queue.fail_run(run, error)
+            return True
+        assert run.candidate is not None
+        for member in run.get_route(current.handoff.route, now).lane.groups[0]:
+            self._call_at(
+                self._free_time, partial(self._network.send, member, run.candidate, is_repeated=True)
+            )
+        self._queue.drop_pass(run)
+        return True
+
     def _serve_pass(self, current: GroupPass) -> None:
         """Give the board to a pass, whose work then cannot start before now."""
         free_time = self._environment.hold_board() if self._free_time == inf else self._free_time
