@@ -213,3 +213,105 @@ The last run is worse than the model's estimate, and worsens with time. It has n
 [Three alternating runs](../docs/performance.md#the-main-job) at 57650ab gave a p99 of 566, 563 and 566 ms, against 564, 561 and 563 for 6d5362c, and a p99.9 of 668, 670 and 737 against 1,022, 854 and 908.
 So p99 is 2 ms worse in every pair. Sessions wait less for first tokens, and 6% more streams decode, which probably explains it. The aims of 560 and 700 ms are missed, and the model's estimate was 5 ms too low.
 First tokens took 4.1 to 4.2 s at p50, against 3.8 at 0f43158 with other seeds. The steeper cost takes half a pipeline in the model, so it may have cost that; no run separates the two.
+
+## The constants on processes
+
+Three alternating runs of 270 s on 32 quiet cores at 2c71000, with the seeds 51 to 53 and three start times:
+
+| Cost scale, move gain, dead end, no fallback | ITL p50 | p99 | p99.9 (ms) | Longest (s) | First token p50 | p99 (s) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.019, 35, 6, 4 | 517, 520, 520 | 561, 569, 564 | 622, 712, 691 | 3.2, 2.8, 1.3 | 3.91, 4.22, 3.99 | 13.2, 18.8, 17.0 |
+| 0.026, 25, 5, 3 | 521, 522, 523 | 565, 567, 565 | 618, 677, 663 | 3.3, 2.0, 1.6 | 3.70, 4.06, 3.93 | 13.3, 15.1, 16.4 |
+
+The steeper cost bought 1 ms of p99, which is noise, for 0.15 s of first token. It stays for now, because the faster steps and the rule for seats below changed both sides:
+in the fluid model on 318e35e, the scales 0.013, 0.019 and 0.026 give a p99 of 543, 545 and 549 ms and a mean first token of 3.66, 3.34 and 3.37 s (100 to 400 s, two seeds each).
+
+## What the tail consists of
+
+In one run of 2c71000 on processes (`time_scale` 2, 72,000 gaps), I split each gap into its *level*, the median of seven gaps, and an excess. The p99 was 557 ms, and that of the level 548.
+
+| Without the excess of (calculated) | p99 | p99.9 (ms) |
+| --- | --- | --- |
+| Nothing | 557 | 617 |
+| The 1.3 s after each snapshot | 553 | 573 |
+| Later changes of group | 556 | 605 |
+| All other tokens: bulk frames and the host | 552 | 589 |
+
+So I was wrong to expect much from cheaper slides and changes of group. The level decides p99, and detours decide p99.9: five of them made 42 of the slowest 72 gaps.
+In the simulator, a slide costs 18 ms at the median and 43 at p90. At a snapshot, the way down grows by 10 ms at p90 and 26 at p99, and otherwise by 1 and 4.
+
+## Failed links between the rings
+
+The forecast's p99 was 531 ms and the simulated one 541. The difference was the 8% of the tokens in lanes with a failed link between their rings. The state took three hops instead of one,
+in both directions, and five if the route's outer side had failed too. Simulated with pairs and 60 streams in three bands, one seed, as the excess over lanes without such a link:
+
+| Option | p50 / p90 (ms) | Kept |
+| --- | --- | --- |
+| Before | 7.4 / 10.6 | |
+| The other sender also sends to that receiver | 4.9 / 4.1 | No: its route does not know the failure, and takes it in one direction |
+| **The other receiver forwards** (1222550) | 2.7 / 3.3 | Yes |
+
+Both learn of the failure from a `LinkNotice`. Groups in different columns do not gain, and the scheduler still does not price these links.
+
+## Detours
+
+I cut all links of a lane's window in one ring, every 4 s and for 8 s, among 40 streams with 300 to 500 rows. Simulated, one seed, 13 cuts:
+
+| Version | Gap of two streams | Mean time on the detour | Gaps over 700 ms per detour | Longest gap |
+| --- | --- | --- | --- | --- |
+| Before | 1,250 ms | About 7 s | 10.5 | 2.0 s |
+| With a910209 and d464a78 | 890 ms | About 3.6 s | 8 | 0.97 s |
+
+- **The passes alternate** (a910209). This alone changes the gap. I had rejected it because it does not reach 700 ms, but a detour of five or seven hops made gaps of 2 to 3 s, and the queued pass outlasted the stall timeout.
+  It also makes 40% more late tokens per second of detour. Such long detours still give gaps of 1.2 to 1.9 s.
+- **The new holders form a chain** (d464a78). They had copied one after another, starting with a mirror, so the members had the rows after three copies. The near seat in that commit was not measured alone.
+- **The chain exposed a restart.** Rows between a holder's copy and its first mirror were fetched only after its reply. It counted as ready, lacked five rows, and declined the pass.
+- **Members could rank two passes differently,** if a moved pass and a head were sent within 2 ms. The upper member now follows the lower one's share, instead of a timeout.
+
+A copy gets a third of a link's rate, and both streams often share one route. A cost for seats in other columns, whose rows cross the pairs' links, changed nothing: 3.5 late tokens per stream with and without it (25 and 35 cuts, three open bands).
+In the fluid model, most detours need a whole row of lanes to shift by two columns. Dead-end and fallback costs of 15 and 10 did not make them rarer.
+
+## The head of a trailing pass
+
+One entry in about six added 45 ms to a token of the lane's other stream (simulated, short prompts). Its stage preempted the newcomer's head in the last ring, and the first ring waited for that candidate until its timeout.
+That head now has the highest priority (b568d5d), and the same seed has no such gap.
+
+## Seats, and why later minutes are worse
+
+Contexts grow for the first 800 s, and 100 rows add 3.6 ms. Moves by choice also grew fivefold, because a free slot always saved two boards: a badly placed lane got new streams for ever, and only moves ended it.
+A joining stream now pays a share of what a new lane there would cost (318e35e), which replaces the rule for dead ends. The fluid model with a fixed noise, as the means of two seeds, for 100 to 400 s and 400 to 800 s:
+
+| Step times | Share | Estimated p99 (ms) | Moves by choice per 100,000 tokens | Mean first token (s) |
+| --- | --- | --- | --- | --- |
+| Of 2c71000 | 0, with the rule for dead ends | 552.3, 557.8 | 27, 84 | 3.64, 3.88 |
+| | The share by which the stream outlasts the lane's | 551.4, 557.7 | 19, 72 | 3.54, 3.80 |
+| | 0.5 | 550.2, 558.9 | 5, 17 | 3.49, 3.81 |
+| | 0.75 | 550.2, 556.7 | 4, 9 | 3.50, 3.54 |
+| Of 768b925 | 0 | 545.1, 552.6 | 10, 43 | 3.37, 3.53 |
+| | 0.5 | 544.8, 554.5 | 5, 12 | 3.31, 3.64 |
+| | **0.75** | 545.1, 554.4 | 5, 7 | 3.34, 3.65 |
+
+With the faster steps it is a trade: a sixth of the late moves for 2 ms of the late p99. Moves and detours together decide whether p99.9 is a normal gap or a long one, so I took it.
+
+## Tried, and not kept
+
+- **Changes of group only between stages.** Simulated, 220 changes: the excess was 2 / 23 ms at p50 / p90, against 4 / 22, and p99 did not change.
+- **A change cost of 1.5** removed a fifth of the changes, and did not lower the estimated p99. **A move gain in inverse proportion to the remaining tokens** gave more moves.
+- **Moves at a chosen phase** were not built, because few moves remain.
+
+## On processes, with the faster steps
+
+One run each with seed 41 at `time_scale` 2, on 16 cores. The later one has all the changes above, the faster steps and changes of prefill. **It was host-limited:** the host stalled from 204 to 211 s of the orbit,
+and over the whole run it had a p99 of 661 ms and a p99.9 of 825. So the table has 100 to 198 s of both.
+
+| Version | p50 | p99 | p99.9 | p99 of the level | Gaps over 700 ms | Longest (ms) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2c71000 | 519 | 557 | 611 | 548 | 32 | 3,487 |
+| 9a3c8b2 with b568d5d | 516 | 549 | 595 | 535 | 11 | 1,090 |
+
+## What remains
+
+- At the end of that stall, both streams of one lane lost their passes after a slide, and restarted with gaps of 3 s. A run of the earlier code had one such restart in a stall too. The cause is not established.
+  A pass whose partner declines it, and which has no fallback, keeps its board through seven timeouts, or 3.8 s.
+- Three of 336 second tokens took 660 to 730 ms. In each, the first token arrived within 30 ms of the members' last rows.
+- A copy over a pair's link adds about 20 ms to a token. Probably a second bulk frame starts just before the next step reserves the link. Allowing one frame per step might gain 2 ms of p99, and would slow the copies.
