@@ -63,6 +63,9 @@ The trace also showed two faults after the loss of a stop, which a snapshot cuts
 | 22 positions took 12 s | A lost layer preceded all other prompts until its own prompt's end | It does so only for its repeated chunks (19004a1) |
 | A prompt stood still for 6 s | The stop had also been relaying its chunks. The silence began only once the later layers had drained | The plan after a loss starts the comparison of sent chunks (9b420b3) |
 
+The new choice of a pipeline also exposed an older race, in `test_rows_that_return_during_their_rebuild_are_used`. A copy from paused holders timed out 0.4 s after their return.
+They no longer counted as lost then, so nothing tried them again, and the stream stalled behind its rebuild. The station now remembers the loss while the copy runs.
+
 ## Options that were not adopted
 
 In the same model. Each is compared with its own baseline.

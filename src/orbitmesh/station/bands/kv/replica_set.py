@@ -294,10 +294,11 @@ class KvReplicaSet:
         if (source := self._failed_source) is None:
             return False
         if self.have_members_rows(placement, source.row_count):
-            self._source = None
+            self._source = self._lost_source = None
             return True
+        if self._has_lost_ring(source.holders.values()):
+            self._lost_source = source  # The present copy may time out just after its holders have returned.
         if self._lane.count_obtainable_rows(placement, source, ()) < source.row_count:
-            self._lost_source = source if self._has_lost_ring(source.holders.values()) else None
             self._drop_failed_source()
         return False
 
