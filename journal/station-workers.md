@@ -56,7 +56,13 @@ Measured on real processes with `benchmarks.station_load`, mock satellites and e
 | Its ramp, 12 new sessions a second | af8575e | 49 to 1,273 | 0.45 to 0.81 | Up to 0.59 | Up to 0.18 | 522 to 683 |
 | All stations of `lumara-4x`, 1,600 sessions | af8575e | 2,604 to 2,743 | 0.50 to 0.57 | 0.44 to 0.46 | 0.25 to 0.28 | 528 to 530 |
 | Its ramp, 32 new sessions a second | af8575e | 140 to 2,403 | 0.53 to 0.77 | Up to 0.56 | Up to 0.38 | 512 to 622 |
+| The busiest station of `lumara-10x` | 0b719b8 | 1,334 to 1,405 | 0.49 to 0.53 | 0.37 to 0.38 | 0.16 to 0.17 | 524 |
+| Its ramp | 0b719b8 | 50 to 1,274 | 0.47 to 0.61 | Up to 0.62 | Up to 0.18 | 519 to 633 |
+| All stations of `lumara-4x` | 0b719b8 | 2,497 to 2,743 | 0.46 to 0.48 | 0.38 to 0.42 | 0.29 | 529 to 531 |
+| Its ramp | 0b719b8 | 140 to 2,403 | 0.45 to 0.51 | Up to 0.52 | Up to 0.41 | 523 to 633 |
 
+- **The main process of the busiest station is at the limit, and exceeded it in one window of seven.** It was not profiled at that load. Passing a wake-up's tokens to each worker in one datagram is the next lead.
+- In a ramp, the newest worker takes every new stream until it has caught up, which probably explains its peaks.
 - The station as a whole takes 2.3 cores instead of 1.0. A saturated process handles many events per wake-up, and these do not.
 - In the `lumara-10x` rows, the schedulers have only this station's 690 streams, and 38 stations send no broadcasts.
 - The relay limits a station to about twice this load (calculated). Hence the default of at most 8 workers.
