@@ -237,7 +237,7 @@ In one run of 2c71000 on processes (`time_scale` 2, 72,000 gaps), I split each g
 | Later changes of group | 556 | 605 |
 | All other tokens: bulk frames and the host | 552 | 589 |
 
-So I was wrong to expect much from cheaper slides and changes of group. The level decides p99, and detours decide p99.9: five of them made 42 of the slowest 72 gaps.
+So I was wrong to expect much from cheaper slides and changes of group. The level decides p99, and detours decide p99.9: five of them made 33 of the slowest 72 gaps.
 In the simulator, a slide costs 18 ms at the median and 43 at p90. At a snapshot, the way down grows by 10 ms at p90 and 26 at p99, and otherwise by 1 and 4.
 
 ## Failed links between the rings
@@ -259,7 +259,7 @@ I cut all links of a lane's window in one ring, every 4 s and for 8 s, among 40 
 
 | Version | Gap of two streams | Mean time on the detour | Gaps over 700 ms per detour | Longest gap |
 | --- | --- | --- | --- | --- |
-| Before | 1,250 ms | About 7 s | 10.5 | 2.0 s |
+| Before | 1,250 ms | About 6.5 s | 10.5 | 2.0 s |
 | With a910209 and d464a78 | 890 ms | About 3.6 s | 8 | 0.97 s |
 
 - **The passes alternate** (a910209). This alone changes the gap. I had rejected it because it does not reach 700 ms, but a detour of five or seven hops made gaps of 2 to 3 s, and the queued pass outlasted the stall timeout.
@@ -273,7 +273,7 @@ In the fluid model, most detours need a whole row of lanes to shift by two colum
 
 ## The head of a trailing pass
 
-One entry in about six added 45 ms to a token of the lane's other stream (simulated, short prompts). Its stage preempted the newcomer's head in the last ring, and the first ring waited for that candidate until its timeout.
+Five of about 45 entries added 45 ms to a token of the lane's other stream (simulated, short prompts). Its stage preempted the newcomer's head in the last ring, and the first ring waited for that candidate until its timeout.
 That head now has the highest priority (b568d5d), and the same seed has no such gap.
 
 ## Seats, and why later minutes are worse
@@ -312,6 +312,6 @@ and over the whole run it had a p99 of 661 ms and a p99.9 of 825. So the table h
 ## What remains
 
 - At the end of that stall, both streams of one lane lost their passes after a slide, and restarted with gaps of 3 s. A run of the earlier code had one such restart in a stall too. The cause is not established.
-  A pass whose partner declines it, and which has no fallback, keeps its board through seven timeouts, or 3.8 s.
+  Pausing random satellites for 0.03 to 0.45 s around 26 snapshots caused no restart in the simulator. One suspect: a pass whose partner declines it, and which has no fallback, keeps its board through seven timeouts, or 3.8 s.
 - Three of 336 second tokens took 660 to 730 ms. In each, the first token arrived within 30 ms of the members' last rows.
 - A copy over a pair's link adds about 20 ms to a token. Probably a second bulk frame starts just before the next step reserves the link. Allowing one frame per step might gain 2 ms of p99, and would slow the copies.
