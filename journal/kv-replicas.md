@@ -83,10 +83,4 @@ The loss saturates the host in every run, so the CPU that recovery takes is the 
 - **Rows that returned after a pause were used only by luck.** The lane tried one copy for 3 s, and the replica's writes revealed the loss sooner. It now tries again when the holders return.
 - **The piece check raised a false alarm** in seed 0 once timings shifted. Shares that no step uses had filled its table.
 
-## Left to do
-
-- **Output.** A stream on a replica usually shares boards, and both it and the lane's streams then take 0.8 to 1.3 s per token. The move limit cleared about 1.4 streams per second. The scheduler's search of groups does not avoid those boards yet.
-- A congested station does not fail over, as it restarts nothing. That explains some of the saturated run.
-- After the loss, only a quarter to a half of the prefill operations were lent to the wait loop, instead of over 90%. The likely cause is that one prompt with `lost_layers` ends the loan of its whole stop.
-- A stream has no replica during its prefill, its first copy, and between a failover and its next copy.
-- A client of a paused station waits 5 s or more before it resumes, whatever the replica does.
+[The recovery from a lost region](region-recovery.md) continues from these runs.
