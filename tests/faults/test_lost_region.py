@@ -2,14 +2,18 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 
 from orbitmesh.bench.fault_targets import list_exposed_streams, resolve_fault
 from orbitmesh.bench.workload import ScheduledFault
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.errors import UsageError
+from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.protocol.link_messages import NeighborProbe, OutageNotice
 from orbitmesh.protocol.scheduler_messages import Placements
+from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.station.bands.scheduler.silent_regions import SilentRegions
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import STRIP_SHELL, start_mesh
 
@@ -57,6 +61,32 @@ def test_idle_component_between_two_lost_rings_is_never_lost(tiny_model, monkeyp
     rings = kill_slots(cluster, [slot - 4]) | kill_slots(cluster, [slot + 4])
     cluster.run_until(cluster.now + 8)
     assert set().union(*(message.lost_satellites for message in messages)) == rings
+
+
+def test_interior_is_found_and_kept_despite_missing_reports():
+    plan = ContactPlan(load_scenario("lumara"))
+    rings = [{node for node in range(1056) if node % SLOT_COUNT == slot} for slot in range(4)]
+    inner, edge = rings[1] | rings[2], rings[0] | rings[3]
+    gap = next(
+        key for key in sorted(rings[0]) if len(edge.intersection(plan.get_scheduled_neighbors(key, 0))) == 2
+    )
+    regions = SilentRegions(plan)
+
+    def find_interior(silent, start_time):
+        delays = np.where(np.isin(plan.links, list(silent)).any(axis=1), np.inf, plan.get_link_delays(0))
+        reporters = [key + (1 if key in rings[3] else SLOT_COUNT - 1) for key in silent]
+        for time in np.arange(start_time, start_time + 4, 0.5):
+            interior = regions.find_interior(reporters, frozenset(silent), delays, time)
+        return interior
+
+    assert find_interior(edge - {gap}, 0) == inner
+    assert find_interior({key for key in edge if key // SLOT_COUNT % 4 == 0} | rings[3], 4) >= inner
+    assert find_interior(rings[3], 8) >= inner
+    regions.record_report(min(rings[1]))
+    assert find_interior(rings[3], 12) >= rings[2]
+    for key in rings[2]:
+        regions.record_report(key)
+    assert not find_interior(rings[3], 16)
 
 
 def test_region_selector_takes_adjacent_bands_with_a_decoding_stream(tiny_model):

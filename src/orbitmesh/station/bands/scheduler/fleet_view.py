@@ -116,6 +116,7 @@ class FleetView:
             return set()
         self._is_stale = self._is_stale or not self.is_repeat(report)
         self._reports[report.satellite] = (now, report)
+        self._regions.record_report(report.satellite)
         return self._get_bands((report.satellite, *report.silent_neighbors, *previous.silent_neighbors))
 
     def record_suspects(self, satellites: Iterable[int], now: float) -> set[int]:
