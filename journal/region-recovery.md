@@ -41,7 +41,7 @@ The satellites' CPU rose from 12 to 21 cores (per emulated second) for 4 s. Rela
 | Two bands | 2c71000 | 47 | 91.5 / 97.9% | 65 s, with 38 errors and 46 refusals | 72% | 7.9 ms |
 | Two bands | 3798f2a, with the first four changes | 47 | **100 / 100%** | 5.1 s, with none | **86%** | 3.0 ms |
 | One of eight launchers paused for 60 s | 3405bee, without the eighth and the last | 138 | **100 / 100%** | p99 8.2 s | **82%** until the kill | 6 to 151 ms |
-| Then killed and replaced | The same | 17 | 76.5 / 88.2% | Over 30 s, with 136 errors | 54% | 50 to 220 ms |
+| Then killed and replaced | The same | 17 | 76.5 / 88.2% | Over 30 s, with 136 errors in the whole run | 54% | 50 to 220 ms |
 
 The seed of the second row is the one that we studied. The report gives the pause 48%, because its windows include the kill.
 
