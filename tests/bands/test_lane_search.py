@@ -31,3 +31,14 @@ def test_stream_joins_no_slow_lane_to_save_boards_that_the_lane_would_release(ex
         pricings, layer_times, delays, link_ends_s, lanes, streams, np.ones(1, np.int64), column_costs
     )
     assert base_index == ANY_BASE_INDEX if joins else delays[base_index] == 0 < base_index
+
+
+@pytest.mark.parametrize("link_count", [1, 2])
+def test_stream_always_joins_the_only_lane_of_a_short_ring(link_count):
+    """The costs of so few links are as large as two lane records, and would overwrite freed ones."""
+    pricings = np.array([(1, 0, 1, 0, 1, 1000, BOARD_PRICE, 1)], PRICING_DTYPE)
+    lanes, streams = (np.array([(10, 1, 50, index, True)], LANE_DTYPE) for index in (0, ANY_BASE_INDEX))
+    zeros, link_ends_s = np.zeros(link_count), np.full(link_count, 1000.0)
+    arguments = (pricings, np.ones((2, 2, 2)), zeros, link_ends_s, lanes, streams, np.ones(1, np.int64))
+    ((cost, *slot),) = {find_slot(*arguments, zeros) for _ in range(100)}
+    assert cost < np.inf and slot == [0, ANY_BASE_INDEX]

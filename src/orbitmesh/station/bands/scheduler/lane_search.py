@@ -220,17 +220,18 @@ def find_slot(
             column_costs[start] + 2 * pricing.board_price if delays[start] < np.inf else np.inf
         )
     best, total_cost = (np.inf, -1, ANY_BASE_INDEX), before[-1, -1]
+    # Numba frees an array after its last use, although a record still points into it. This outlasts the loop.
+    loads = np.concatenate((streams, streams))
     for index in range(len(lanes) + 1):
         cost, start, _ = _find_best_option(new_costs, before[index], after[index])
         if cost < best[0]:
             best = (cost, index, start)
         if index < len(lanes) and slot_counts[index] > 0 and delays[lanes[index].base_index] < np.inf:
             base_index, left, right = lanes[index].base_index, before[index], after[index + 1]
-            loads = np.concatenate((streams, streams))  # A record alone would not keep this array alive.
             loads[0].base_index = loads[1].base_index = base_index
             loads[1].context = max(lanes[index].context, stream.context)
             loads[1].remaining_s = max(lanes[index].remaining_s, stream.remaining_s)
-            loads[1].stream_count += lanes[index].stream_count
+            loads[1].stream_count = lanes[index].stream_count + stream.stream_count
             costs = _price_base_indexes(pricing, layer_times, delays, link_ends_s, loads[0])
             alone_cost = _find_best_option(costs, left, right)[0] - (left + right).min()
             costs = _price_base_indexes(pricing, layer_times, delays, link_ends_s, loads[1])
