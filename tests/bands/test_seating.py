@@ -10,6 +10,7 @@ from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.run_messages import RunRejected
 from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
+from orbitmesh.protocol.tiers import DEFAULT_TIER, PRIORITY_TIER
 from orbitmesh.satellite.bands.prefill.stop_compute import StopComputer
 from orbitmesh.satellite.bands.prefill.worker import PrefillWorker
 from orbitmesh.satellite.kv.kv_cache import KvCache
@@ -63,6 +64,18 @@ def test_station_makes_no_suspect_of_a_satellite_beyond_a_lost_plane(tiny_model)
     driver.report_silence(range(16, 24))
     driver.place_streams([], suspects=(8, 30))
     assert driver.scheduler.view.get_usable()[[8, 30]].tolist() == [True, False]
+
+
+@pytest.mark.parametrize("tier", [DEFAULT_TIER, PRIORITY_TIER])
+def test_streams_whose_links_have_ended_precede_all_new_ones_except_priority(tiny_model, tier):
+    driver = SchedulerDriver(tiny_model)
+    placements = driver.place_streams([create_requirements(key) for key in range(200)])
+    polar_band = placements[0].lane.band
+    driver.scheduler.view.link_ends_s[polar_band] = 0
+    ended_key = next(key for key, item in placements.items() if item.lane.band != polar_band)
+    streams = [create_requirements(key) for key in placements if key != ended_key]
+    new_placements = driver.place_streams([*streams, replace(create_requirements(200), tier=tier)])
+    assert len(placements) < 200 and (200 in new_placements) == (tier == PRIORITY_TIER)
 
 
 def test_stream_that_fits_nowhere_blocks_no_other(tiny_model):

@@ -10,6 +10,7 @@ import numpy as np
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH
 from orbitmesh.protocol.scheduler_messages import Placement
+from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
 from orbitmesh.station.bands.scheduler.cached_rows import HIDDEN_COPY_S, estimate_copy_times
 from orbitmesh.station.bands.scheduler.cell import Cell
@@ -120,6 +121,8 @@ class LaneAllocator:
         delay_cost is added for each second of route delay from the stream's rows.
         """
         requirements = stream.requirements
+        if stream.lane is None and requirements.tier != PRIORITY_TIER and self._are_free_slots_reserved():
+            return False
         if stream.lane is None and not requirements.is_resume:
             others = (
                 item.requirements for band in self.bands for lane in band.lanes for item in lane.streams
@@ -207,8 +210,17 @@ class LaneAllocator:
 
     def count_slots(self) -> int:
         """Return the stream slots, used or free, that the scheduled links allow."""
-        link_count = int((self._view.link_ends_s > 0).sum())
-        return (link_count + len(self.bands)) // 2 * self._cell.ring_count
+        is_scheduled = np.pad(self._view.link_ends_s > 0, ((0, 0), (1, 1)))
+        firsts, ends = np.flatnonzero(np.diff(is_scheduled.ravel())).reshape(-1, 2).T
+        return int(((ends - firsts + 1) // 2).sum()) * self._cell.ring_count
+
+    def _are_free_slots_reserved(self) -> bool:
+        """Return whether the streams whose links have ended need every free slot.
+
+        They would otherwise stay on the polar satellites, which are the only spares of a full cell.
+        """
+        stream_count = sum(len(lane.streams) for band in self.bands for lane in band.lanes)
+        return stream_count >= self.count_slots() and self._view.link_ends_s.max() > PLANNING_HORIZON_S
 
     def _get_column_costs(self, stream: ScheduledStream, delay_cost: float) -> FloatArray:
         """Return [band, base index]: the cost of the routes to the station and to the stream's rows."""
