@@ -3,7 +3,7 @@
     python -m benchmarks.tier_model [--sessions 400] [--priority 10] [--flex 0] [--duration-s 250] [--seed 0]
 
 Priority sessions send 20 tokens for a reply of 4. Flex sessions have the turns of `chat` without pauses.
-The model has no preemption and no overdue chunks, and a pipeline's transit time is constant.
+Only flex streams are preempted, which counts as a refusal. No chunk is overdue, and transit time is constant.
 """
 
 import argparse
@@ -18,7 +18,7 @@ from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER, TIER_BY_NAME
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.scenario.loading import load_scenario
-from orbitmesh.station.admission.queue import MAX_FLEX_LOAD
+from orbitmesh.station.admission.queue import FLEX_PREEMPTION_LOAD, MAX_FLEX_LOAD
 
 PRIORITY_PROMPT_COUNT, PRIORITY_REPLY_COUNT, PRIORITY_PAUSE_S = 20, 4, 4.0
 
@@ -42,6 +42,8 @@ class TierModel(FleetModel):
     def _start_turn(self, session):
         if session.tier == FLEX_TIER and not self._has_spare_capacity(session.station):
             return
+        if session.tier != FLEX_TIER and self._get_load() >= FLEX_PREEMPTION_LOAD:
+            self._preempt_flex_stream()
         session.turn_count += 1
         self._random = Random(f"{session.seed}/{session.turn_count}")  # Other sessions change no draw.
         super()._start_turn(session)
@@ -51,8 +53,18 @@ class TierModel(FleetModel):
             stream.context_length = stream.prefill_count = session.unstarted_count = PRIORITY_PROMPT_COUNT
             stream.row_capacity = PRIORITY_PROMPT_COUNT + PRIORITY_REPLY_COUNT
 
+    def _get_load(self):
+        return self._scheduler.create_message(self._sessions[0].station, {}).load
+
+    def _preempt_flex_stream(self):
+        """The flex sessions are the last ones, and so have not reported their streams in this step."""
+        if sessions := [item for item in self._sessions if item.tier == FLEX_TIER and item.stream]:
+            session = max(sessions, key=lambda item: item.start_time)
+            session.stream, session.turn_lengths = None, ()
+            self.figures[FLEX_TIER][0]["refusals"] += 1
+
     def _has_spare_capacity(self, station):
-        return self._scheduler.create_message(station, {}).load < MAX_FLEX_LOAD and not any(
+        return self._get_load() < MAX_FLEX_LOAD and not any(
             item.station == station and item.stream and not item.stream.placement for item in self._sessions
         )
 

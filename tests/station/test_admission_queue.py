@@ -28,6 +28,7 @@ class FakeGeneration:
     slot_count: int
     state: str = "waiting"
     is_unplaced: bool = False
+    has_taken_seat: bool = False
     blocking_scopes: frozenset = frozenset()
 
     @property

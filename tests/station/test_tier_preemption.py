@@ -42,6 +42,28 @@ def test_default_request_takes_a_flex_seat_and_no_other():
     assert list_states(flex + default) == ["preempted"] * 2 + ["running"] * 4 + ["refused"]
 
 
+@pytest.mark.parametrize("tier", ["default", "priority"])
+def test_flex_streams_give_way_before_the_seats_run_out(tier):
+    mesh = SlotMesh(20)
+    flex = mesh.submit_requests("flex", 10, 1, tier="flex")
+    counts = []
+    for _ in range(13):
+        mesh.run_for(0.5)
+        mesh.submit_requests("other", 1, tier=tier)
+        mesh.deliver_messages()
+        counts.append(list_states(flex).count("running"))
+    assert counts == [10, *range(9, -1, -1), 0, 0]
+    assert mesh.count_scopes("running") == {"other": 13}
+
+
+def test_flex_stream_that_alone_exceeds_the_load_limit_continues():
+    mesh = SlotMesh(10)
+    (flex,) = mesh.submit_requests("a", 1, slot_count=9, tier="flex")
+    mesh.submit_requests("a", 1, 1, tier="flex")
+    mesh.run_for(MAX_QUEUE_TIME_S + 0.2)
+    assert flex.state == "running"
+
+
 def test_freed_seat_is_not_taken_by_a_full_queue_of_another_station():
     mesh = SlotMesh(3)
     mesh.submit_requests("a", 3)
@@ -81,6 +103,20 @@ def test_priority_requests_are_served_in_a_full_mesh_and_a_preempted_stream_resu
         stream.disconnect()
     cluster.run_for(2)
     next(stream for stream in preempted if stream.tokens).resume(2).check_reply()
+
+
+def test_priority_request_ends_one_stream_without_a_reply_from_the_scheduler(tiny_model):
+    cluster = start_slow_mesh(tiny_model, "bands", "constellation.plane_count=3")
+    open_stream(cluster, create_token_ids(2), 1, service_tier="priority").check_reply()
+    streams = [open_stream(cluster, create_token_ids(2, seed), 500, 1) for seed in range(40)]
+    cluster.wait_until(lambda: any(stream.error for stream in streams), 10)
+    streams += [open_stream(cluster, create_token_ids(2, seed), 500, 1) for seed in range(40, 60)]
+    cluster.run_for(2)
+    urgent = open_stream(cluster, create_token_ids(2), 1, service_tier="priority")
+    cluster.wait_until(lambda: any(stream.error == PREEMPTED_ERROR for stream in streams), 5)
+    urgent.check_reply()
+    delays_s = [stream.end_time - urgent.open_time for stream in streams if stream.error == PREEMPTED_ERROR]
+    assert len(delays_s) == 1 and delays_s[0] < 0.1, (delays_s, urgent.open_time, urgent.times)
 
 
 @pytest.mark.parametrize("layout", ["lanes", "bands"])

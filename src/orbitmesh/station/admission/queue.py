@@ -36,6 +36,9 @@ PREEMPTION_RATIO = 1.2
 CLAIM_TIMEOUT_S = 10.0
 MAX_FLEX_LOAD = 0.5
 """A flex request starts only below this share of the mesh's capacity, and of its key's max_streams."""
+FLEX_PREEMPTION_LOAD = 0.6
+"""From this share of the capacity, each other request ends a flex stream. Prefill uses the boards of free
+seats, so waiting until none is free would delay first tokens (journal/service-tiers.md)."""
 PREEMPTED_MESSAGE = "This API key exceeded its fair share while another key was waiting. Resume later."
 USAGE_UNKNOWN = StreamError("store_unavailable", "The store has not returned this API key's usage. Retry.")
 
@@ -150,6 +153,8 @@ class AdmissionQueue(Generic[Generation]):
         if entry.tier == PRIORITY_TIER:
             entry.seat_request_time = self._tiers.request_candidates()
         if self._is_next(entry) and self._try_admission(entry):
+            if entry.tier == PRIORITY_TIER and entry in self._unplaced_entries:
+                self._request_seats()
             return
         self._entries.append(entry)
         if len(self._entries) > MAX_QUEUE_LENGTH:
@@ -270,6 +275,10 @@ class AdmissionQueue(Generic[Generation]):
             return False
         self._running.append(entry.generation)
         self._tiers.record_admission(entry.generation)
+        if not (entry.is_flex or entry.generation.has_taken_seat):
+            station = self._tiers.find_station(DEFAULT_TIER)
+            if station is not None and self._get_load() >= FLEX_PREEMPTION_LOAD:
+                self._request_seat(entry, station, DEFAULT_TIER)
         self._unplaced_entries.append(entry)
         self._remove_placed_entries()
         return True
@@ -319,11 +328,15 @@ class AdmissionQueue(Generic[Generation]):
                     break
                 is_eligible = entry in self._unplaced_entries or self._needs_capacity(entry)
                 if is_eligible and self._lacks_capacity(entry.generation):
-                    entry.seat_request_time = entry.preemption_time = now + ROUND_INTERVAL_S
                     entry.generation.has_taken_seat = True
-                    self._tiers.request_seat(station, tier)
+                    self._request_seat(entry, station, tier)
                     if entry in self._entries and self._try_admission(entry):
                         self._entries.remove(entry)
+
+    def _request_seat(self, entry: _QueueEntry[Generation], station: int, tier: int) -> None:
+        """Have station end its newest generation below tier."""
+        entry.seat_request_time = entry.preemption_time = self._environment.now + ROUND_INTERVAL_S
+        self._tiers.request_seat(station, tier)
 
     def _request_preemptions(self) -> None:
         """Only placed generations count here, because the others hold no capacity."""

@@ -97,11 +97,16 @@ class BandBackend:
         return True
 
     def is_full(self, generation: GenerationBase) -> bool:
-        """Return whether generation waits for a slot, and not for a scheduler or its key's backlog."""
+        """Return whether generation waits for a slot, and not for a scheduler or its key's backlog.
+
+        A priority generation takes its first seat on the offers alone, which saves it a round trip.
+        """
         assert isinstance(generation, BandGeneration)
         request = generation.request
-        if request.tier == PRIORITY_TIER:
-            return any(generation.key in client.offer.unseated_keys for client in self._clients)
+        if any(generation.key in client.offer.unseated_keys for client in self._clients):
+            return True
+        if request.tier == PRIORITY_TIER and (generation.has_taken_seat or not generation.key):
+            return False
         return all(item.is_full(request.scope) for item in self._chooser.list_serving_cells(request.model))
 
     def run_tick(self, is_congested: bool) -> None:

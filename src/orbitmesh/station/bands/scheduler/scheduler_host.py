@@ -226,7 +226,8 @@ class SchedulerHost:
         previous_losses, self._sent_losses = self._sent_losses, scheduler.view.get_lost()
         for station in self._station_times:
             message = scheduler.create_message(station, scheduler.get_placements(station))
-            is_new = message.placements and message != self._sent_placements.get(station)
+            has_reply = message.placements or message.unseated_keys
+            is_new = has_reply and message != self._sent_placements.get(station)
             if is_new or message.lost_satellites != previous_losses:
                 self._sent_placements[station] = message
                 self._send_placements(scheduler, station, message)
