@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+import pytest
 from msgspec.structs import replace
 
 from orbitmesh.protocol.decode_messages import GroupHandoff, Lane
@@ -107,6 +108,37 @@ def test_pass_that_waits_for_rows_delays_no_other_stream_and_ends_in_phase(stand
     assert second.times[-1] < first.times[-1]
     gaps = [later - earlier for stream in (first, second) for earlier, later in pairwise(stream.times)]
     assert max(gaps) < 1.15 * normal_gap_s, (normal_gap_s, gaps)
+
+
+@pytest.mark.parametrize("loss_duration_s", [0, 2.5])
+def test_priority_pass_waits_for_no_stage_of_another_stream(stand_in, monkeypatch, loss_duration_s):
+    """For loss_duration_s, a member of the last ring gets no rows, which must not stop the other stream."""
+    cluster = start_mesh(stand_in, None, *BANDS, f"service.spare_price={PAIR_PRICE}")
+    handoffs, waits_s = record_messages(monkeypatch, GroupHandoff), []
+    decoding = open_stream(cluster, create_token_ids(5, 1), 24, return_trace=False)
+    decoding.wait_for_tokens(3)
+    normal_gap_s, lane, end_time = (
+        decoding.get_max_gap(),
+        handoffs[0].route.lane,
+        cluster.now + loss_duration_s,
+    )
+
+    def drop_rows(_network, destination, message):
+        is_dropped = isinstance(message, RowsReply) and destination == lane.groups[1][1]
+        return not (is_dropped and cluster.now < end_time)
+
+    filter_messages(monkeypatch, drop_rows)
+    for index in range(3):
+        decoding.wait_for_tokens(len(decoding.tokens) + 1)
+        cluster.run_for(index * normal_gap_s / 3)
+        stream = open_stream(cluster, create_token_ids(9, index + 2), 2, service_tier="priority")
+        stream.check_reply()
+        waits_s.append(stream.times[0] - stream.open_time)
+    decoding.check_reply()
+    assert {item.route.lane.lane_id for item in handoffs} == {lane.lane_id}
+    assert loss_duration_s or max(waits_s) - min(waits_s) < normal_gap_s / 5, waits_s
+    assert decoding.get_max_gap() < 2.5 * normal_gap_s
+    assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
 
 
 def test_other_stream_preempts_no_head_of_a_trailing_pass(tiny_model, monkeypatch):

@@ -83,6 +83,8 @@ class GroupHandoff(LazyMessage):
     is_trailing: bool = False
     """Whether this is a first pass that may precede its rows. It runs each layer once that has them, and with
     an infinite priority until it can have a whole turn of its ring."""
+    is_urgent: bool = False
+    """Whether this is a priority request's trailing pass. After its first stage, it precedes all others."""
 
     def get_extra_bytes(self, costs: CostModel) -> int:
         return costs.state_bytes - len(self.state) if self.state else 0

@@ -154,6 +154,7 @@ class PassOutput:
             inf if is_trailing and run.priority == inf else self._handoff_priority,
             current.trace,
             is_trailing=is_trailing,
+            is_urgent=current.handoff.is_urgent,
         )
         self._send_to_next_ring(run, current, route, handoff)
         if run.sampled_head is not None and not current.ring:
@@ -305,7 +306,7 @@ class PassOutput:
                 token_id,
                 0,
                 b"",
-                run.priority,
+                self._environment.now if current.handoff.is_urgent else run.priority,
                 trace_entries,
             )
 

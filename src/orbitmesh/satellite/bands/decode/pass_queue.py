@@ -5,6 +5,7 @@ from math import inf, nextafter
 from typing import Final
 
 from orbitmesh.errors import NumericRangeError
+from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.run_messages import RunFailed
 from orbitmesh.protocol.streams import StreamError
@@ -54,7 +55,7 @@ class PassQueue:
             # A trailing pass may arrive from the station at any phase of the lane.
             handoff = current.handoff
             must_yield = handoff.is_trailing and not (handoff.step and current.has_earlier_rows)
-            self.enqueue_run(run, inf if must_yield else handoff.priority)
+            self.enqueue_run(run, _get_priority(handoff, inf if must_yield else handoff.priority))
 
     def enqueue_run(self, run: DecodeRun, priority: float) -> None:
         for runs in (self.entering, self.suspended):
@@ -97,8 +98,8 @@ class PassQueue:
         run.priority = inf
 
     def resume_run(self, run: DecodeRun) -> None:
-        if run in self.suspended:
-            self.enqueue_run(run, inf)
+        if run in self.suspended and run.current:
+            self.enqueue_run(run, _get_priority(run.current.handoff, inf))
 
     def end_stage(self, run: DecodeRun) -> None:
         now = self._environment.now
@@ -144,3 +145,8 @@ class PassQueue:
         if run.current is group_pass and run in self.entering:
             self.enqueue_run(run, self._environment.now)
             self._advance_passes()
+
+
+def _get_priority(handoff: GroupHandoff, ordinary_priority: float) -> float:
+    """An urgent pass yields in its first stage, because it catches up with its rows in the next one."""
+    return -inf if handoff.is_urgent and handoff.step else ordinary_priority

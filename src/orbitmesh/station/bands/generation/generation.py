@@ -12,6 +12,7 @@ from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
 from orbitmesh.protocol.run_messages import PrefillProgress, RunFailed, RunRejected, TokenReport
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
+from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.protocol.timeouts import DETOUR_TIMEOUT_S, MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S
 from orbitmesh.station.admission.queue import MAX_QUEUE_TIME_S
@@ -428,8 +429,9 @@ class BandGeneration(GenerationBase):
         if is_usable and self.prompt_logprobs.is_complete and replicas.have_members_run(lane):
             plan, end_position = self._services.directory.lanes[lane.band], self._get_credit_limit()
             self.routes.set_route(lane, plan, replicas.list_holders(), end_position)
+            is_urgent = self.request.tier == PRIORITY_TIER
             self.routes.start_trailing_pass(
-                replicas.run_id, self.token_ids, end_position, self.request.return_trace
+                replicas.run_id, self.token_ids, end_position, self.request.return_trace, is_urgent
             )
 
     def _cancel_misplaced_pass(self, lane: Lane) -> None:

@@ -53,11 +53,12 @@ class RouteSender:
         self._send_first_pass(self._create_first_pass(run_id, token_ids, end_position, return_trace))
 
     def start_trailing_pass(
-        self, run_id: int, token_ids: Sequence[int], end_position: int, return_trace: bool
+        self, run_id: int, token_ids: Sequence[int], end_position: int, return_trace: bool, is_urgent: bool
     ) -> None:
         """Send the first pass on the route that was just set. The run does not count as decoding yet."""
         handoff = self._create_first_pass(run_id, token_ids, end_position, return_trace)
-        self.route, self.trailing_pass = None, replace(handoff, is_entering=False, is_trailing=True)
+        self.route = None
+        self.trailing_pass = replace(handoff, is_entering=False, is_trailing=True, is_urgent=is_urgent)
         self._send_first_pass(self.trailing_pass)
 
     def confirm_trailing_pass(self, end_position: int) -> bool:
