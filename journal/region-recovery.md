@@ -48,6 +48,26 @@ The seed of the second row is the one that we studied. The report gives the paus
 **The kill misses every target.** Eight launchers with etcd took 13 of the 16 cores, and the hypervisor took up to 11 in some intervals. Relays on the edge dropped 1,000 packets a second for 15 s, so the interior was
 evidently not avoided. Two stations were dead and two more had no link, and a link report tries one station per second. The last change above followed from that, and has no run on real processes.
 
+### New seeds, on a quiet machine
+
+`lost-region` for 235 s at `time_scale` 1 on 32 cores, with the seeds 61 to 63 at 0, 1,000 and 2,000 s of the orbit. The two commits ran alternately, on **real processes**, with no wrong token.
+b7c9b9c lacks the eighth and the last change, and also has the [relays' slack](relay-slack.md) and the [shorter pass](deferred-units.md).
+
+| | 2c71000 | b7c9b9c |
+| --- | --- | --- |
+| Streams of the two bands | 47, 46, 42 | 45, 46, 43 |
+| With a token within 10 s | 49, 80, 67% | **100% in each** |
+| Within 30 s | 60, 91, 98% | 100% in each |
+| Longest gap of any stream | 75, 60, 53 s | 8.5, 4.7, 5.4 s |
+| Lowest output in 20 s | 40, 55, 69% | **84, 87, 85%** |
+| Connections that ended with an error | 638, 100, 67 | 3, 0, 0 |
+| Refusals before the stream | 288, 128, 57 | 83, 2, 0 |
+| First token p50 / p99, s | 5.1 / 77, 6.6 / 52, 6.4 / 59 | 6.6 / 51, 5.2 / 39, 4.7 / 50 |
+| p99 lateness, ms | 277, 72, 28 | 66, 4.3, 6.6 |
+| Steal, cores | 1.0, 0.3, 0.4 | 3.3, 0.0, 0.0 |
+
+The earlier run of 2c71000's design with 98% was therefore luck. Prompts still wait long after the loss, because the fleet has an eighth fewer boards for the same sessions.
+
 ## What failed
 
 - A congested station first failed over only in one of two tests. The scheduler had already named new holders beside the lost ones, so no ring looked lost. Only holders that have the rows count now.
