@@ -7,6 +7,7 @@ import pytest
 
 from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.holder_messages import RowsHeld
+from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.station.admission.congestion_window import MIN_SIZE
 from tests.support.mesh_client import (
@@ -40,19 +41,27 @@ def test_short_congestion_turns_no_decoding_stream_into_a_resume(tiny_model):
     assert not any(stream.error for stream in streams)
 
 
+@pytest.mark.parametrize("lost_type", [GroupHandoff, TokenReport])
 @pytest.mark.parametrize("is_congestion_lasting", [False, True])
-def test_stalled_streams_wait_for_the_end_of_congestion(tiny_model, monkeypatch, is_congestion_lasting):
-    """Every pass is lost. Only MIN_SIZE streams restart, and their reports show the state of the hosts."""
+def test_stalled_streams_wait_for_the_end_of_congestion(
+    tiny_model, monkeypatch, is_congestion_lasting, lost_type
+):
+    """Of streams whose pass is lost, only MIN_SIZE restart, and their reports show the state of the hosts.
+
+    Lost reports need no restart.
+    """
     cluster, streams = start_congested_streams(tiny_model)
     with monkeypatch.context() as patch:
-        filter_messages(patch, lambda _network, _destination, message: not isinstance(message, GroupHandoff))
+        filter_messages(patch, lambda _network, _destination, message: not isinstance(message, lost_type))
         cluster.run_for(0.5)
     set_lateness(cluster, 0.02 if is_congestion_lasting else 0.0)
     start_time = cluster.now
     cluster.run_for(7)
     assert not any(stream.error for stream in streams)
     served_count = sum(stream.times[-1] > start_time + 6 for stream in streams)
-    assert served_count == (MIN_SIZE if is_congestion_lasting else len(streams))
+    assert served_count == (MIN_SIZE if is_congestion_lasting and lost_type is GroupHandoff else len(streams))
+    restart_count = cluster.sum_statuses("restart_total", cluster.nodes.stations)
+    assert restart_count == (served_count if lost_type is GroupHandoff else 0)
     for stream in streams:
         stream.wait_for_end()
         while stream.error:
