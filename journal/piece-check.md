@@ -41,6 +41,10 @@ The other six did not reproduce there, and all eight pass with it.
 [Deferred units](deferred-units.md) made the bound finer. Keys and values, the rest of a unit's input, and its two column ranges each count from the first result that needs them.
 A join must have both ranges of a unit exactly once, and the next step cannot start before a borrowed core could have followed its KV rows. Seven more faults are planted for that.
 
+An independent review found a gap in both the step and that bound. A borrowed core followed its KV rows, but not the work of another pass that had the board when they arrived.
+The two then overlapped, by 0.15 ms in a layer of two streams on a detour (simulated, at 15 positions). A pass that keeps the board was not affected.
+The core now also follows the time at which its pass last got the board, and a planted fault checks that. It is charged again even if the rows had arrived in time, which is the slower reading.
+
 ## What the audit found
 
 Simulated: `small` with 12 planes, Lumara's board, 24 sessions for 40 s, about 207,000 steps.

@@ -17,10 +17,12 @@ from orbitmesh.runtime.simulator.piece_bounds import TIME, create_cost_table
 from orbitmesh.runtime.simulator.piece_check import PhysicsViolationError
 from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.satellite.bands.decode.pass_function import PASS_DTYPE, SCHEDULE_DTYPE
-from orbitmesh.satellite.bands.decode.pass_memory import TIMES_BYTES, StepKernels
+from orbitmesh.satellite.bands.decode.pass_memory import TIMES_BYTES, PassMemory, StepKernels
 from orbitmesh.satellite.bands.decode.step import RELAYED_AUTHOR
 from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.station.bands.scheduler.stream_mover import StreamMover
+from tests.bands.test_failed_links import cut_ring
 from tests.support.group_steps import BAND_SETTINGS, view_bytes, view_preview
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import PAIR_PRICE, RELIABLE_LINKS, STRIP_SHELL, MeshCluster
@@ -262,6 +264,27 @@ def test_borrowed_groups_that_attend_before_their_rows_arrive_are_caught(deferri
     run_streams(deferring_deployment, function=delay_rows)
     with pytest.raises(PhysicsViolationError, match="too early"):
         run_streams(deferring_deployment, function=use_rows_early)
+
+
+def test_borrowed_groups_that_attend_while_another_pass_has_the_board_are_caught(
+    deferring_deployment, monkeypatch
+):
+    """On a detour, two streams alternate, and the rows of each arrive during the other's step."""
+
+    def run_on_detour():
+        cluster = FaultyCluster(deferring_deployment, {}, None)
+        cluster.run_for(3)
+        streams = [open_stream(cluster, create_token_ids(10, seed), 12) for seed in range(2)]
+        streams[1].wait_for_tokens(4)
+        cut_ring(cluster, streams[0], 0)
+        for stream in streams:
+            stream.check_reply()
+
+    monkeypatch.setattr(StreamMover, "_try_move", lambda *_: False)
+    run_on_detour()
+    monkeypatch.setattr(PassMemory, "set_resume_time", lambda *_: None)
+    with pytest.raises(PhysicsViolationError, match="too early"):
+        run_on_detour()
 
 
 @pytest.mark.parametrize(

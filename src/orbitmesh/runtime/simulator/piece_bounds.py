@@ -163,13 +163,19 @@ def get_output_time(
 
 
 @compile_inline
-def get_borrowed_end_time(cost: Any, unit_mask: int, position: int, first_arrival: FloatArray) -> float:
-    """Return the earliest end of the units for which a received share has KV rows but no leading columns."""
+def get_borrowed_end_time(
+    cost: Any, unit_mask: int, position: int, first_arrival: FloatArray, resume_time: float
+) -> float:
+    """Return the earliest end of the units for which a received share has KV rows but no leading columns.
+
+    resume_time is the end of the board's last work for another pass.
+    """
     leading_mask, trailing_mask = split_unit_mask(cost, unit_mask)
     if not (cost.kv_input_s and trailing_mask & ~leading_mask and first_arrival[FRACTION]):
         return -np.inf
     unit_s = cost.preview_s + cost.row_s * (position + 1) + cost.output_s * LEADING_FRACTION
-    return float(first_arrival[TIME] + get_unit_share(cost, trailing_mask & ~leading_mask) * unit_s)
+    start_time = max(first_arrival[TIME], resume_time)
+    return float(start_time + get_unit_share(cost, trailing_mask & ~leading_mask) * unit_s)
 
 
 @compile_inline

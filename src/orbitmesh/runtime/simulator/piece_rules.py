@@ -94,6 +94,7 @@ CHECK_DTYPE: Final = np.dtype(
         ("unit_masks", np.int64),  # The address of the units that each step has computed.
         ("skew_s", np.float64),
         ("burst_time", np.float64),
+        ("last_pass", np.int64),  # The address of the pass whose step ends at work_end_time.
         # The satellite's latest shares, in a ring. A key is a hash of a header.
         ("share_count", np.int64),
         ("share_keys", np.int64, ENTRY_COUNT),
@@ -295,6 +296,7 @@ def _check_start(
             end_time = get_core_end_time(cost, kv_mask, core_mask, position, arrivals, start_time)
             _check_time(check, EARLY_END, record.free_time, end_time + output_s)
         elif slots[portion, UNIT_MASK]:
+            kv_mask |= leading_mask  # Only kept units can wait for another member's keys and values.
             _record_share(check, cost, slots[portion])
             frames, fraction = _view_frames(slots[portion]), 0.0
             end_time = get_core_end_time(cost, kv_mask, core_mask, position, arrivals, start_time)
@@ -363,13 +365,15 @@ def advance_checked_pass(address: int, burst: int, now: float) -> int:
         write_arrival(arrivals[0], now, 1.0, 0.0)  # The input of a pass's first step.
         count, position, end_time = 0, slots[STATE_SLOT, POSITION], -np.inf
         cost = view_memory(check.costs, record.step, COST_DTYPE)[record.step - 1]
+        resume_time = -np.inf if check.last_pass == address else check.work_end_time
         for index in range(share_count):
-            first = count
+            first, mask = count, inbox[index, UNIT_MASK]
             count += _copy_arrivals(check, inbox[index], now, np.bool_(True), arrivals[count:])
             end_time = max(
-                end_time, get_borrowed_end_time(cost, inbox[index, UNIT_MASK], position, arrivals[first])
+                end_time, get_borrowed_end_time(cost, mask, position, arrivals[first], resume_time)
             )
         _check_start(check, record, position, arrivals[: max(count, 1)], end_time, now)
+        check.last_pass = address
     for number in range(written_count, end_count):
         _check_sent_share(check, outbox[number % OUTBOX_SIZE], record.metadata_bytes)
     return status

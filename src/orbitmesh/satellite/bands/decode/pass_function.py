@@ -50,6 +50,7 @@ PASS_DTYPE: Final = np.dtype(
         ("has_overflowed", np.int64),
         ("received_flags", np.int64),  # Bit i is set if the inbox has share i of the last started step.
         ("last_share_time", np.float64),
+        ("resume_time", np.float64),  # When the pass last got the board. The decoder writes it.
         # The pass. Arrays are addresses.
         ("head_kind", np.int64),
         ("end_step", np.int64),  # One after the stage's last step, which may be the head.
@@ -241,7 +242,7 @@ def _join_step(record: Any, schedule: Any, weights: Block, shares: FixedArray) -
             _get_layer_address(record, 1),
             shares[0],
         )
-    join_step(parameters, slots, _view_rows(record), kind, shares, borrowed_s)
+    join_step(parameters, slots, _view_rows(record), kind, shares, borrowed_s, record.resume_time)
 
 
 @compile_inline

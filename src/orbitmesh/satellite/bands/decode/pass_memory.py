@@ -44,8 +44,10 @@ _OUTBOX_OFFSET: Final[int] = _FIELDS["outbox"][1]
 _SIDES_OFFSET: Final[int] = _FIELDS["outbox_sides"][1]
 _SENT_COUNT_OFFSET: Final[int] = _FIELDS["sent_count"][1]
 _STEP_OFFSET: Final[int] = _FIELDS["step"][1]
+_RESUME_TIME_OFFSET: Final[int] = _FIELDS["resume_time"][1]
 _ROWS_OFFSET: Final[int] = pass_function.PASS_DTYPE.itemsize
 _pack_integer: Final = struct.Struct("q").pack_into
+_pack_time: Final = struct.Struct("d").pack_into
 _pack_header: Final = struct.Struct("9qd").pack_into
 _pack_input_times: Final = struct.Struct(f"{PIECE_COUNT}d").pack_into
 _unpack_time: Final = struct.Struct("d").unpack_from
@@ -130,6 +132,7 @@ class StepKernels:
             copy_count=COPY_COUNT,
             wake_time=inf,
             last_share_time=-inf,
+            resume_time=-inf,
             timeout_s=self.timeout_s,
             layer_count=self.layer_count,
             parameters=context.kernels.parameters,
@@ -220,6 +223,10 @@ class PassMemory:
     def set_input_time(self, time: float) -> None:
         """Record that the whole state has been there since time."""
         _pack_input_times(self._data, self._state_offset + self._kernels.share_bytes, *[time] * PIECE_COUNT)
+
+    def set_resume_time(self, time: float) -> None:
+        """Record that the board may have run other work until time."""
+        _pack_time(self._data, _RESUME_TIME_OFFSET, time)
 
     def write_limits(self, stop_step: int) -> None:
         """Write stop_step, and the attributes wake_time, deadline and free_time, to the record."""

@@ -141,6 +141,7 @@ class PassRunner:
         free_time = self._environment.hold_board() if self._free_time == inf else self._free_time
         self._served_pass, memory = current, current.memory
         memory.free_time = self._free_time = max(free_time, self._environment.now)
+        memory.set_resume_time(self._free_time)
         if memory.wake_time == inf:
             memory.deadline = self._get_deadline()
         else:

@@ -134,10 +134,11 @@ def join_step(
     kind: int,
     shares: FixedArray,
     borrowed_s: float,
+    resume_time: float,
 ) -> None:
     """Add the member's portions and the shares, which must cover every unit once, to the state.
 
-    The next step starts at least borrowed_s after the arrival of the KV rows.
+    The next step starts at least borrowed_s after both the arrival of the KV rows and resume_time.
     """
     model = parameters[0]
     state, input_times = slots[STATE_SLOT], get_times(slots[STATE_SLOT])
@@ -150,7 +151,9 @@ def join_step(
         _add_share(parameters, share, state)
         if kind == ATTENTION:
             copy_groups(get_row(model, share), share[UNIT_MASK], rows[state[POSITION]])
-        start_time = _get_arrival_time(share, 0, state) + borrowed_s if borrowed_s else -np.inf
+        start_time = (
+            max(_get_arrival_time(share, 0, state), resume_time) + borrowed_s if borrowed_s else -np.inf
+        )
         for piece in range(PIECE_COUNT):
             arrival_time = _get_arrival_time(share, 1 + piece, state)
             input_times[piece] = max(input_times[piece], arrival_time, start_time)
