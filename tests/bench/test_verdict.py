@@ -194,6 +194,18 @@ def test_stream_that_the_client_abandons_without_a_fault_fails_the_run(tiny_mode
     assert "stopped retrying 1 requests" in failure
 
 
+@pytest.mark.parametrize(
+    ("tier", "code", "has_passed"),
+    [("flex", "overloaded", True), ("flex", "generation_stalled", False), ("default", "overloaded", False)],
+)
+def test_only_a_flex_stream_may_never_get_a_seat_again(tiny_model, tier, code, has_passed):
+    request = create_request(tiny_model, [1, 2], 1, outcome="failed", ending="error", max_tokens=50)
+    request.service_tier = tier
+    request.connections.append(ConnectionRecord(station=1, opened_s=2, ended_s=2, ending="error", code=code))
+    history = create_replayed_history(tiny_model, request, duration_s=4)
+    assert create_report(history, tiny_model)["passed"] == has_passed
+
+
 @pytest.mark.parametrize(("time_scale", "has_passed"), [(1, False), (3, True)])
 def test_stream_that_expired_by_the_wall_clock_needs_no_replay(tiny_model, time_scale, has_passed):
     overrides = ["service.retention_s=100", f"emulation.time_scale={time_scale}"]

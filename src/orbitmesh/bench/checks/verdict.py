@@ -78,6 +78,7 @@ def list_failures(history: History, violations: Violations, outages: list[Outage
     if abandoned_count := sum(
         request.outcome == "failed"
         and len(request.connections) > 1
+        and (request.service_tier, request.connections[-1].code) != ("flex", "overloaded")
         and not history.list_faults(request.ended_s - MAX_RESTART_S, request.ended_s)
         for request in requests
     ):
