@@ -1,6 +1,6 @@
 # Service tiers
 
-Figures are simulated on `small`, one seed each, unless they say otherwise. Each has only 10 to 31 requests, so its percentiles are rough. No time was measured on real processes.
+Figures are simulated on `small`, one seed each, unless they say otherwise. Each has only 10 to 31 requests, so its percentiles are rough. The [last two sections](#a-priority-requests-wait-on-lumara) are about `lumara`.
 
 ## The problem
 
@@ -19,7 +19,7 @@ Behind a bulk job, half of the urgent messages got a 429, and the rest waited up
 | On fixed lanes, end one stream per round until a slot is free | Failed. The slot limits follow the orbit and stations race, so a full fleet is several streams over its limit. 23 measured priority requests and their warm-up ended 92 streams, and waited 2.6 s |
 | **On fixed lanes, start as soon as one stream is ended** | Chosen |
 
-On bands, a request preempts only after the scheduler has found no slot for that very stream. The offer's `is_full` is false while a backlog refuses the other prompts first.
+On bands, a priority request repeats a preemption only after the scheduler has found no slot for that very stream. The offer's `is_full` is false while a backlog refuses the other prompts first.
 
 ## Prefill on bands
 
@@ -33,7 +33,7 @@ Flex prompts do not count against the others, and start only while all prompts a
 | 60 such sessions for 36 s, with it | 0 of 10 | 2.26 / 3.5 |
 
 That is 2.1 times the idle wait, and misses the target. On `small` the backlog holds every seat, so nearly each request first ends a stream.
-Its station learns of that need with the scheduler's next heartbeat. Sending it at once gave 2.40 / 4.7 s, which is no gain, and was not kept. The rest of the wait has not been broken down.
+Its station learns of that need with the scheduler's next heartbeat. Sending it at once gave 2.40 / 4.7 s, which is no gain, and was not kept.
 
 `python -m benchmarks.tier_model --duration-s 200` runs the real scheduler against a fluid model of `lumara`. Its transit time is a constant 2.2 s and its step 0.25 s, so it shows only admission and order.
 
@@ -46,7 +46,7 @@ Its station learns of that need with the scheduler's next heartbeat. Sending it 
 | 400 default | Default | 0 | 2.75 / 4.75 / 10.4 | 538 |
 | The same, and 400 flex, which start nothing after the ramp | Default | 0 | 2.75 / 5.83 / 20.9 | 536 |
 
-The cause of the last row's longer tail is unknown. This model does not let a default request take a flex seat.
+The last row's longer tail came from [the flex streams of the ramp](#flex-on-lumara), which no request then preempted.
 
 ## Prefill on fixed lanes
 
@@ -77,3 +77,80 @@ A strict order by tier was not built, because a prompt without progress ends aft
 The wrong guess was that the order of prefill is the cause. Later turns, which have little to prefill, were delayed as much.
 The likely cause is that flex streams took the best lanes, where their decode passes preempt all prefill and raise the lane's cost, so that a turn leaves its cached rows.
 With flex streams on the slowest lanes, the median is 7% later, the p90 38% and the p99 6%.
+
+## A priority request's wait on `lumara`
+
+The bundled `priority-long-prompts` and `priority-long-replies` send prompts of 20 words behind each kind of backlog. We first simulated them on a third of `lumara`, with 11 planes, and read the stations' timelines.
+
+**Long prompts cost almost nothing,** since [short prompts overtake large chunks](prefill-latency.md) (0a7b838). With 20 prompts in 5 pipelines, the station had a first token after 1.8 to 2.0 s, against 1.7 to 2.1 s when idle.
+We had suspected the entrance's rule for overdue prompts, the others' chunks and the choice of the pipeline. Together they add about 0.1 s, and none was changed.
+
+**Full seats cost over a second,** in three parts:
+
+| Part | Idle (s) | Full (s) | Cause | Change |
+| --- | --- | --- | --- | --- |
+| Until the placement | 0.09 | 0.55 | The station learned of the lack of a slot from a heartbeat, and acted in its next tick | It preempts on admission if the last offer was full: 0.12 s. The scheduler also reports an unseated stream at once |
+| Prefill | 1.65 | 2.23 | The only spares are at the poles, without cross-plane links. A pipeline's hops take 0.85 s instead of 0.3 | None |
+| Copy and first pass | 0.05 | 0.25 | The pass waits for the lane's other stream, first in the last ring and then for the head | The pass preempts that stream after its first stage |
+
+What each change gains by itself (simulated, one seed):
+
+- **The earlier preemption** (355b826): the client's p50 / p90 fell from 3.19 / 4.01 to 2.83 / 3.28 s for 19 requests, with 25 preemptions in both runs. The idle p50 was 2.07 s there, because stations of that shell often delegate.
+  It makes a prefill that overlaps the wait for a seat pointless, which could save only 0.03 s more.
+- **The preempting pass** (9ec4256): beside one decoding stream on 9 planes of `small`, ten first tokens took 2.12 s on average instead of 2.40. The other stream pays with one gap of 0.59 to 1.07 s instead of 0.55.
+  No fault seed has priority requests, so we ran 19 seeds of bands, replicas and cells once with every first pass marked as urgent. All passed.
+- **Free slots for polar streams** (857b60c). New streams took each slot that left a polar zone, so the streams that entered one could not move, and stayed on the spares' boards.
+  In the fluid model with 600 sessions of long replies, after 195 s (calculated):
+
+| Admission | Streams | On detours | Spares | Pipelines |
+| --- | --- | --- | --- | --- |
+| While any slot is free | 484 | 72 | 63, falling | One of half the depth |
+| Only below the slots that the scheduled links allow | 434 | 13 | 139, steady | One and a half |
+
+With all three, measured on real processes in one cluster at `time_scale` 2, one run each. Every token was right. The idle run was marked as host-limited, with a p99 lateness of 5.8 ms. The earlier code was not run at this size.
+
+| Backlog | Refused | First token p50 / p90 / longest (s) | Ratio of the p50 | Median queue, prefill, copy and first pass (s) |
+| --- | --- | --- | --- | --- |
+| None | 0 of 21 | 1.82 / 1.87 / 1.91 | | 0.10, 1.58, 0.03, 0.03 |
+| Long prompts | 0 of 36 | 1.98 / 2.18 / 2.47 | 1.09 | 0.10, 1.72, 0.07, 0.03 |
+| Long replies | 0 of 40 | 2.90 / 4.11 / 6.04 | **1.59** | 0.10, 2.43, 0.10, 0.06 |
+
+The last row misses the limit by 0.17 s. Its slowest quarter mostly waited about a second or more for the copy and the first pass, probably on a detour, because a lane of a full band cannot slide.
+
+| Not built | Estimate |
+| --- | --- |
+| A pipeline of one stop per layer for short priority prompts, on the most compact spares | It halves the hops and doubles the time per position. Where the layout happened to have one, prefill took 0.15 s less (simulated). Choosing its boards freely should gain more |
+| A compact pipeline outside the poles, kept free for priority | It takes 32 of 430 seats, and must follow the orbit |
+| Priority chunks on the lanes' boards, ahead of decoding | Each request would delay 64 streams by 0.3 s. It is the only remedy on a shell without spares, where the ratio is 3.4 (simulated on `small` with 4 layers) |
+
+On fixed lanes, `tests/station/test_tier_waits.py` gives ratios of 1.00 and 1.05 with 4 layers on slow boards. The 1.54 and 1.62 above, with 32 layers on fast boards, were not run again.
+
+One new test failed in three runs of eight, although the simulator is deterministic. That was [a freed array in the slot search](bugs/freed-lane-records.md).
+
+## Flex on `lumara`
+
+Flex streams start while the fleet is under half full, as during the ramp of `chat`. They then kept their seats until no other was free, but the boards of free seats are the pipelines.
+Now each other request that arrives at a load of 0.6 or more ends the newest flex stream (355b826). Only a request triggers that, so a flex stream cannot preempt itself on a small fleet.
+At 0.5, nearly every request would end a stream that has just started. Other values were not tried.
+
+The fluid model from 95 to 250 s, with each pipeline's hop delay added to its transit time for this comparison. The default tier's figures for seeds 0, 1 and 2 (calculated):
+
+| 400 sessions | First token p50 (s) | p90 | p99 | Forecast p99 gap (ms) |
+| --- | --- | --- | --- | --- |
+| No flex work | 3.0, 3.0, 2.75 | 5.4, 5.8, 4.8 | 11.1, 15.8, 8.9 | 530, 529, 527 |
+| 400 flex sessions, never preempted | 3.0, 3.25, 3.0 | 7.3, 8.8, 5.5 | 16.7, 26.1, 14.0 | 531, 531, 529 |
+| **Preempted from 0.6** | 3.0, 3.0, 2.75 | 5.2, 6.0, 4.8 | 10.6, 14.8, 8.8 | 530, 530, 528 |
+
+Simulated with the last rule, one seed each. `chat-flex` has not run at full size.
+
+| Fleet | Flex | Requests | First token p50 / p90 / longest (s) | p99 ITL (ms) | Flex tokens/s |
+| --- | --- | --- | --- | --- | --- |
+| A third of `lumara`, 110 sessions, 70 to 140 s | No | 52 | 3.23 / 6.6 / 11.9 | 541 | |
+| | 130 sessions | 54 | 3.24 / 7.5 / 17.8 | 543 | 0 |
+| `small` with fixed lanes, 14 sessions, 20 to 200 s | No | 37 | 1.94 / 5.7 / 33.3 | 281 | |
+| | 50 sessions | 36 | 1.84 / 5.6 / 34.6 | **304** | 73 |
+
+On fixed lanes, the rule changes little: without it that seed had 1.89 / 5.0 s and 303 ms. The cause of those longer gaps is unknown.
+
+With 133 sessions on `lumara`, flex gets 216 to 220 tokens/s, as much as the others. Their first tokens change by at most 0.25 s, but the forecast p99 gap rises from 511 to 522 or 524 ms, which is up to 2.5% (calculated, two seeds).
+Giving flex streams the longest links left it at 524 ms, and was not kept. The next option is a lower weight for flex streams in the lanes' cost, so that the others keep their third members.

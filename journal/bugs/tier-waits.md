@@ -1,6 +1,10 @@
-# Open: service tiers miss their limits on first tokens
+# Open: service tiers miss two of their limits
 
-**Found by** the [simulated runs of the tiers](../service-tiers.md). Behind a full backlog, a short `priority` prompt waits 1.5 to 2.1 times as long as on an idle fleet, against a limit of 1.5.
-Unlimited `flex` work lengthens the other first tokens by 23 to 38% at p90, against a limit of 20%. The causes are not known.
+**Found by** the [runs of the tiers](../service-tiers.md#a-priority-requests-wait-on-lumara).
 
-**Test.** None yet.
+| Limit | Result | Cause |
+| --- | --- | --- |
+| A short `priority` prompt waits at most 1.5 times as long as on an idle fleet | 1.59 times with every seat of `lumara` taken (measured), and 3.4 times on `small` with bands (simulated) | The remaining spares are at the poles, where hops are long. Without any, a prompt gets only the lanes' idle time |
+| `flex` work changes the others' p99 ITL by under 2% | Up to 2.5% with 133 sessions on `lumara` (calculated), and 8% on fixed lanes in one seed (simulated) | Not known. On bands, flex streams probably take the room of third members |
+
+**Test.** `test_priority_wait_behind_a_full_backlog[bands-replies]` is an expected failure. The second row has none, because each sample of a p99 needs minutes of simulation.
