@@ -104,6 +104,8 @@ class Decoder:
             return
         key, now = get_share_key(burst), self._environment.now
         run = self._runs.get(key[0])
+        if run in self._queue.ready[1:]:
+            self._advance_passes()  # A step that ends now precedes adopt_order, as it does with a loan.
         if run is None or run.current is None:
             self._exchange.keep_early_share((burst, now))
             return
