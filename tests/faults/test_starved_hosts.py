@@ -10,6 +10,8 @@ from orbitmesh.protocol.holder_messages import RowsHeld
 from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.station.admission.congestion_window import MIN_SIZE
+from orbitmesh.station.admission.queue import MAX_QUEUE_TIME_S
+from orbitmesh.station.bands.scheduler.admission import SLOWDOWN_LATENESS_S, SlotAdmission
 from tests.support.mesh_client import (
     create_token_ids,
     delay_messages,
@@ -92,13 +94,9 @@ def test_late_satellites_slow_the_prompts_of_a_band(tiny_model):
     assert first_token_delays[1] > 2 * first_token_delays[0]
 
 
-@pytest.mark.parametrize(
-    ("lateness_s", "late_s", "calm_s", "error_code"),
-    [(0.0, 0, 0, None), (0.25, 4, 22, None), (0.012, 60, 0, "overloaded"), (0.012, 60, 2, "overloaded")],
-)
-def test_prefill_backlog_counts_lasting_lateness(tiny_model, lateness_s, late_s, calm_s, error_code):
-    """The prompts need under MAX_BACKLOG_S on boards that are on time, and over it on late ones."""
-    cluster = start_mesh(tiny_model, None, *BANDS)
+def open_stream_behind_backlog(checkpoint, lateness_s, late_s, calm_s):
+    """The prompts are within the backlog's limit on boards that are on time, and over it on late ones."""
+    cluster = start_mesh(checkpoint, None, *BANDS)
     open_stream(cluster, create_token_ids(2), 1500, return_trace=False).wait_for_tokens(1)
     set_lateness(cluster, lateness_s)
     cluster.run_for(late_s)
@@ -107,9 +105,41 @@ def test_prefill_backlog_counts_lasting_lateness(tiny_model, lateness_s, late_s,
         cluster.run_for(calm_s)
     prompts = [open_stream(cluster, create_token_ids(1500, seed), 1) for seed in range(9)]
     cluster.run_for(1)
-    latest = open_stream(cluster, create_token_ids(2, 9), 1)
+    return cluster, prompts, open_stream(cluster, create_token_ids(2, 9), 1)
+
+
+@pytest.mark.parametrize(
+    ("lateness_s", "late_s", "calm_s", "error_code"),
+    [(0.0, 0, 0, None), (0.25, 4, 22, None), (0.012, 60, 0, "overloaded")],
+)
+def test_prefill_backlog_counts_lasting_lateness(tiny_model, lateness_s, late_s, calm_s, error_code):
+    _, prompts, latest = open_stream_behind_backlog(tiny_model, lateness_s, late_s, calm_s)
     latest.wait_for_end()
     assert (latest.error and latest.error.code) == error_code
+    assert not any(stream.error for stream in prompts)
+
+
+def test_prefill_backlog_counts_lateness_through_a_short_calm(tiny_model, monkeypatch):
+    """The backlog falls to its limit at about the request's timeout, so either outcome may be right."""
+    predictions, update_offer = [], SlotAdmission.update_offer
+
+    def record_prediction(admission, streams, backlog):
+        update_offer(admission, streams, backlog)
+        predictions.append((admission._slowdown, admission._loads.get_load("")))
+
+    monkeypatch.setattr(SlotAdmission, "update_offer", record_prediction)
+    cluster, prompts, latest = open_stream_behind_backlog(tiny_model, 0.012, 60, 2)
+    assert predictions[-1][1] > 1
+    predictions.clear()
+    while latest.error is None and not any(load <= 1 for _, load in predictions):
+        assert latest.stream_id is None
+        cluster.run_for(0.02)
+    cluster.run_until(latest.open_time + MAX_QUEUE_TIME_S)
+    # An average over 30 updates, after 58 late ones and at most 6 on time.
+    expected_slowdown = 0.012 / SLOWDOWN_LATENESS_S * (1 - (29 / 30) ** 58) * (29 / 30) ** 6
+    assert predictions[-1][0] >= expected_slowdown
+    latest.wait_for_end()
+    assert latest.error is None or latest.error.code == "overloaded"
     assert not any(stream.error for stream in prompts)
 
 

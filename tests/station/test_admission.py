@@ -193,6 +193,7 @@ def test_silence_ends_congestion_only_in_an_idle_station(tiny_model):
 def test_short_congestion_leaves_no_lasting_limit(tiny_model, late_s, calm_s):
     cluster = start_mesh(tiny_model, None, *BANDS)
     open_stream(cluster, create_token_ids(2), 1000).wait_for_tokens(1)
+    cluster.run_until(1.68)  # The phase within the station's updates must not depend on the first token.
     set_host_lateness(cluster, 0.1)
     cluster.run_for(late_s)
     assert cluster.sum_statuses("is_host_congested", cluster.nodes.stations)
