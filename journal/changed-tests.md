@@ -296,3 +296,52 @@ They require the same situations and check the same promises. The random seeds' 
 
 A second reader, who wrote none of them, read the diffs of 8ce8486, 01756d4, d61691d and e976117 without running mutations. The restored tests add cases with packs, and keep the earlier bounds without them.
 The count of 4 cached copies is exact. `test_late_replies_make_no_holder_a_suspect` keeps its earlier setting, so it does not cover replicas. The scan of targeted seeds ends one seed sooner, and requires the same situations.
+
+## Review from 2c71000
+
+An independent reviewer read every change to an existing test, benchmark or check up to ed3fb5d, and wrote none of them. No test was deleted, and no scenario's value changed.
+
+### Weaker than before, and restored
+
+| Test or check | What the change had lost | Now |
+| --- | --- | --- |
+| `test_stalled_streams_wait_for_the_end_of_congestion` (9a3c8b2) | It dropped passes instead of reports, so nothing covered lost reports on congested hosts. The reason was true: they no longer stall a stream (run) | Both faults run, and the restarts are counted: 3 or 6 for passes, none for reports |
+| The piece check (10e7f4a) | A sent unit without trailing columns needed no keys and values. No schedule has one | They are part of the bound again |
+
+### Changed, and accepted
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `test_group_model.py`, `test_step.py`, `test_qwen_step.py`, `test_piece_check.py` | 32 expert units, deferred units and two column ranges | As strict. The bits are compared for every new cut. The time that separates a right preview from a wrong one omits exactly the columns that are not computed |
+| `test_kernels.py`, `test_sampled_streams.py` | 32 shards of the head | The same shares and charges |
+| `test_wait_and_request_rate` | Its precondition compares the settled counts, instead of requiring no pending key | The limits are unchanged. A new test covers the removal |
+| The verdict (4c5e757) | A `flex` stream may stay `overloaded` | Looser, for that tier and code only, as its documentation says. Both boundaries have a case |
+| `find_stalls` (16d19d6) | A fault of a worker excuses every connection of its station | Unchanged for all earlier faults. It cannot see a worker's fault that stalls a sibling, because a history does not name a connection's process |
+| `benchmarks.station_load` | The limit of cores applies to each process of every station | It no longer bounds a station's sum, which has its own column |
+| Two expected failures, and `control_simulation` | They pass with more cases, and a refusal fails it | Stricter |
+
+The others add tests or follow a new name or field.
+
+### The physics
+
+| Change | Verdict |
+| --- | --- |
+| Deferred units (10e7f4a) | One violation, fixed by 103da42: a borrowed core could [overlap another pass](piece-check.md). Otherwise every unit, row and piece is charged, and the host's free keys and values are replaced by the received ones |
+| More repeated units and shards (e342907), the head that one member finishes (fc8ae1e) | Each member is charged for what it computes |
+| Relays with slack (af8575e) | Allowed: the real work overlaps the next link's delay, and no event runs before its time. But lateness has a new meaning. A late relay counts up to 15 ms less, and a punctual one not at all, so figures from before and after are not comparable. Every event that a token waits for counts as before |
+| Repeated chunks (30b4d3b) | Each copy has its own link time and loss draw, at every hop. They get no slack, so part of its saving is lost (not measured) |
+| A station's workers (16d19d6) | Their packets use the main process's ground links. Only messages inside one station have no delay |
+
+These were read. Only the violation was also run.
+
+### Three failures of the whole suite at 317dd6c
+
+All are simulated and repeatable.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `test_loans_give_the_times_of_the_decoder[pairs-exact]` | A burst arrived exactly at the end of another pass's step. A returned loan ran that end first, and the decoder the burst, so only one of them adopted the lower member's order (a910209) | The decoder also runs the end first. The test is unchanged |
+| `test_short_congestion_leaves_no_lasting_limit[1.5-1]` | Its fault starts at the first token, which came 0.16 s earlier. It then ended 56 ms before the station's update that its precondition needs | The fault starts at 1.68 s again. Durations and assertions are unchanged |
+| `test_prefill_backlog_counts_lasting_lateness[0.012-60-2-overloaded]` | The test was wrong. It required a refusal, but the backlog fell to its limit only 0.08 s after the request's timeout. On 2c71000 it fails too if the lateness lasts 59.75 or 60.5 s. Now the fleet has 6.5 pipelines instead of 6.0, and admits the request after 2.8 s | `test_prefill_backlog_counts_lateness_through_a_short_calm` has the same faults, prompts and times. The backlog must be over its limit at the request, which must wait while it is. The slowdown must be within one update of the exact average |
+
+That replacement allows either outcome, so only the case without a calm still requires the refusal. It fails with an average over 15 updates (run). Nobody else has read the last two changes.
