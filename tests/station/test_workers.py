@@ -132,3 +132,11 @@ def test_another_stations_scheduler_process_replaces_a_lost_one(cluster):
     open_stream_at(cluster, list_processes(cluster)[1], 4).check_reply()
     statuses = cluster.get_statuses(cluster.nodes.schedulers)
     assert [status["scheduled_cells"] for status in statuses.values()] == [[], [0]]
+
+
+def test_stopped_worker_does_not_delay_retention(cluster):
+    """A stream expires by the earliest of the wall times."""
+    cluster.inject("kill", [list_processes(cluster)[1]])
+    cluster.run_for(10)
+    for station in map(cluster.get_node, cluster.nodes.stations):
+        assert min(station.clocks.list_wall_times()) > station.environment.wall_time - 2

@@ -31,7 +31,7 @@ class Station:
         self.models = self._generator.models
         self.changed_recorders = self._generator.changed_recorders
         self.is_worker = environment.node_id in context.nodes.workers
-        self.clocks = WallClocks(environment, network, context.scenario, saves_history=not self.is_worker)
+        self.clocks = WallClocks(environment, network, context.scenario, self.is_worker)
         self.public_prefixes = PublicPrefixes(environment, context, network, self._generator)
         self.streams = StreamManager(
             environment,

@@ -49,9 +49,10 @@ _logger = logging.getLogger(__name__)
 
 class WallClocks:
     def __init__(
-        self, environment: Environment, network: Network, scenario: Scenario, saves_history: bool = True
+        self, environment: Environment, network: Network, scenario: Scenario, is_worker: bool = False
     ) -> None:
-        """A worker only reads the history, which its main process saves on their disk."""
+        """A worker's clock is that of its main process, which sends the readings and saves the history."""
+        self._is_worker = is_worker
         self._environment = environment
         self._network = network
         self._time_scale = scenario.emulation.time_scale
@@ -66,7 +67,7 @@ class WallClocks:
         """By the wall time of its start, the monotonic time of a downtime's end."""
         network.subscribe(ClockReading, self._record_reading)
         environment.call_at(environment.now, self._send_reading)
-        if saves_history:
+        if not is_worker:
             environment.call_at(environment.now, self._save_history)
 
     def list_wall_times(self) -> list[float]:
@@ -106,7 +107,8 @@ class WallClocks:
 
     def _send_reading(self) -> None:
         self.list_wall_times()  # Records the offset, with which other stations may be starting leases.
-        self._network.send_to_stations(ClockReading(self._environment.wall_time))
+        if not self._is_worker:
+            self._network.send_to_stations(ClockReading(self._environment.wall_time))
         self._environment.call_at(self._environment.now + READING_INTERVAL_S, self._send_reading)
 
     def _read_history(self) -> ClockHistory:
