@@ -3,10 +3,13 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
 from orbitmesh.protocol.kv_messages import MIN_TREE_ROW_COUNT, RowsReply, RowsRequest
 from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, StreamRequirements
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
+from orbitmesh.station.bands.kv.lane_holders import LaneHolders
 from orbitmesh.station.bands.scheduler import lane_allocator
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget, count_member_layers
 from tests.support.kv_pages import get_cache
@@ -72,6 +75,29 @@ def test_no_satellite_receives_a_prefix_twice(tiny_model, monkeypatch):
     ring_row_count = count_member_layers(cluster.initial_plan[0]) * len(prefix)
     assert max(received_counts.values()) < 2 * ring_row_count
     assert max(sent_counts[source] for source in sources) < 5 * ring_row_count, "one copy for each link"
+
+
+def test_mirror_that_leaves_the_placement_finishes_its_copy_of_a_prefix(tiny_model, monkeypatch):
+    cluster, prefix = start_bands(tiny_model, SLOW_COPY), create_token_ids(MIN_TREE_ROW_COUNT)
+    cache_prefix(cluster, prefix)
+    monkeypatch.setattr(lane_allocator, "COPY_WAIT_COST_PER_S", -1000.0)  # The slot has none of the rows.
+    update_holders, mirrors, released_counts = LaneHolders.update_holders, set(), {}
+
+    def update_without_mirrors(self, placement, *arguments):
+        if self.run.holders:
+            placement = replace(placement, holders=placement.lane.groups)
+        else:
+            mirrors.update(set().union(*placement.holders).difference(*placement.lane.groups))
+        previous = dict(self.run.holders)
+        update_holders(self, placement, *arguments)
+        for key in mirrors & previous.keys() - self.run.holders.keys():
+            released_counts[key] = previous[key].row_count
+
+    monkeypatch.setattr(LaneHolders, "update_holders", update_without_mirrors)
+    stream = open_stream(cluster, (*prefix, *create_token_ids(9, 1)), 20)
+    stream.check_reply()
+    assert stream.times[0] - stream.open_time > RELEASE_DELAY_S
+    assert mirrors and released_counts == dict.fromkeys(mirrors, len(prefix))
 
 
 def test_simultaneous_prompts_compute_their_prefix_once(tiny_model):

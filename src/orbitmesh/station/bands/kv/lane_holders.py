@@ -41,6 +41,8 @@ class LaneHolders:
         self._use_times: dict[int, float] = {}
         self._mirrored: set[int] = set()
         """The holders whose copy reached the rows that mirrors keep up to date."""
+        self._tree_holders: set[int] = set()
+        """Those that were asked to copy a long prefix of another stream, which peers may pull from them."""
         self._prefill_end_time = math.inf
         self._first_request_number = 0
         """Earlier requests named another source, so their failures say nothing about the present one."""
@@ -159,9 +161,19 @@ class LaneHolders:
                 sources = self._choose_early_sources(ring, placement, source) if source else {}
             requests |= {key: (self._layers[ring], value) for key, value in sources.items()}
         self.run.request_rows(token_ids, requests)
-        unused = [key for key in self.run.holders if now > self._use_times[key] + RELEASE_DELAY_S]
+        self._tree_holders.update(key for key, (_, value) in requests.items() if self._is_tree_source(value))
+        unused = [key for key in self.run.holders if self._may_release(key, now)]
         self._mirrored.difference_update(unused)
+        self._tree_holders.difference_update(unused)
         self.run.release_holders(unused)
+
+    def _is_tree_source(self, source: RowSource) -> bool:
+        return source.stream_id != self._stream_id and source.row_count >= MIN_TREE_ROW_COUNT
+
+    def _may_release(self, satellite: int, now: float) -> bool:
+        """A holder in a tree first finishes its copy, or the peers that pull from it would time out."""
+        is_relaying = satellite in self._tree_holders and self.run.holders[satellite].is_pending
+        return not is_relaying and now > self._use_times[satellite] + RELEASE_DELAY_S
 
     def _expire_final_copies(self, now: float) -> None:
         """Call while no last chunk is in a pipeline."""
