@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from orbitmesh.protocol.prefill_messages import list_owners
+from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.station.bands.prefill import layout_search
 from orbitmesh.station.bands.prefill.scheduler import LAYOUT_INTERVAL_S
 from orbitmesh.station.bands.scheduler.fleet_view import REPORT_LIFETIME_S
@@ -57,9 +58,12 @@ def test_assignment_is_the_cheapest_subsequence(seed):
 
 
 def test_every_prompt_has_a_valid_pipeline_while_lanes_take_all_spares_and_return_them(tiny_model):
+    """The scheduled links have 28 slots, and only priority streams get further ones."""
     driver, stop_counts = SchedulerDriver(tiny_model, *SLICED_BANDS), set()
+    decoding = [*map(create_requirements, range(28))]
+    decoding[24:] = [replace(item, tier=PRIORITY_TIER) for item in decoding[24:]]
     for decoding_count in [*range(0, 29, 2), 16, 0]:
-        streams = [*map(create_prompt, range(100, 103)), *map(create_requirements, range(decoding_count))]
+        streams = [*map(create_prompt, range(100, 103)), *decoding[:decoding_count]]
         driver.cluster.run_for(LAYOUT_INTERVAL_S)
         placements, pipelines = driver.place_streams(streams), driver.scheduler.list_pipelines()
         for key in range(100, 103):
