@@ -67,6 +67,35 @@ Seeds 2 and 3 ran a prototype that compared the prompts' sources instead of thei
 **The lanes' copies still miss 12 s.** They form one chain along the source's band, on the links on which the first lanes start to decode. In the two traced runs most lanes moved by a column, after 0.4 or 4 s,
 and their new holders started late. In seed 2, some long copies were also replaced by copies from the owners after 3.9 s, for a reason that was not found.
 
+### A released mirror cut the tree
+
+These runs simulate the bundled `shared-prompt`, with a log of every copy and placement. Each variant was forked from one process at the start of the burst, so it has the same history.
+
+**I expected the chain itself to be slow. It is not.** Each frame is passed on as it arrives, and in seed 2 the 14th satellite of a ring finished 0.2 s after the first.
+Both misses of the first six seeds had another cause. A waiting lane moved by a column, and 3 s later its station closed the former mirror in the middle of its copy. The requests that waited there were dropped,
+so the peers behind it stalled until their timeout of 2 s. In seed 8 that also ran out `FINAL_COPY_TIMEOUT_S`, which replaced the long copies by copies from the owners. That is probably the unexplained replacement above.
+
+| Option | Last first token in seeds 7 and 8, s | Verdict |
+| --- | --- | --- |
+| Before | 13.0, 14.2 | |
+| The closed satellite refuses its waiting requests, or serves them from another stream | 12.7, 10.3 | Not committed. After a refusal the peers pull from the distant source. It would also cover a user who disconnects |
+| **The station releases a holder of a tree only after its copy** (3e3f78c) | 11.2, 10.3 | Chosen. It affects only copies of at least 768 rows of another stream |
+
+| Seed | Start in the orbit, s | Before: first tokens within 12 s, and the last one | With 3e3f78c |
+| --- | --- | --- | --- |
+| 2, 4 | 700, 2,100 | 16, 8.8 s; 16, 9.4 s | Not run |
+| 5 | 0 | 16, 10.5 s | 16, 10.6 s |
+| 6 | 1,000 | 16, 8.5 s | 16, 8.5 s |
+| 7, traced | 4,200 | 14, 13.0 s | 16, 11.2 s |
+| 8, traced | 3,000 | 14, 14.2 s | 16, 10.3 s |
+| 11, new | 300 | 16, 9.4 s | 16, 9.1 s |
+| 12, new | 3,600 | 7, 22.1 s | 16, 11.8 s |
+| 13, new | 1,800 | 16, 8.3 s | 16, 8.3 s |
+| 14, new | 5,000 | 16, 9.6 s | 16, 8.4 s |
+| 71, after its [miss on real processes](#on-real-processes) | 9 | Not run | 7, 21.7 s |
+
+Eight seeds in a row passed, and I took the 12 s for met. Seed 71 shows that it is not: see [the open bug](bugs/shared-prompt-burst.md).
+
 ## A short suffix on the holders
 
 Decoding the suffix on the lane would take 0.35 s per token at 6,000 rows, and copying those rows takes 12.6 s (calculated). A job's workers are only a tuple, so the scheduler
@@ -102,5 +131,17 @@ All runs, on 16 cores of a shared host. Each was host-limited, and no token was 
 | `next-turn`, seed 1 | None | 5.8 and 5.3 | 17 |
 | `next-turn` | Up to two | 5.2, in one turn that later had a gap of 4.2 s. The first prompt needed a resume | 447 |
 | `chat-public-prefix` | None | Overloaded, until [the prefix was spread](prefix-spread.md) | 254 |
+
+With 3e3f78c, one cluster on 16 quiet cores served the next four runs at `time_scale` 1. `next-turn` ran beside the three runs of `shared-prompt`, which were shortened to 88 s and followed each other.
+Its long prefill overlapped the first burst, and its turns the second. Each run was host-limited, although the first two bursts took at most 4.3 cores over 5 s. None of the 1,026 tokens was wrong, and no request was refused.
+
+| Workload | Seed | First tokens, s | Within the limit | Lateness p99, ms |
+| --- | --- | --- | --- | --- |
+| `shared-prompt` | 71 | 5.4 to 22.9, median 15.0 | 4 of 16 in 12 s | 10 |
+| The same | 72 | 5.4 to 24.9, median 11.4 | 9 of 16 | 12 |
+| The same | 73 | 6.6 to 10.3, median 7.9 | 16 of 16 | 13 |
+| `next-turn` | 74 | 5.7, 5.9, 6.1 and 5.4, after 125 s for the first prompt | 4 of 4 in 8 s | 14 |
+
+In seed 71 every prefill had ended after 8.3 s, and the late users waited for their lanes' copies. The simulator has the same miss without `next-turn`, so neither that nor the host explains it.
 
 Plain `chat` was not run.
