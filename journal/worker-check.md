@@ -3,7 +3,7 @@
 A tester who wrote none of the code tried to lose confirmed data or get a wrong answer, after these changes: workers and scheduler processes, etcd over gRPC,
 the new retention sweep and usage settlement, hosts' roles, followers that are sent their tokens, and tokens that are taken from a lane's log.
 
-**No data was lost, and no token, log probability or usage total was wrong.** Two smaller promises failed at stations with workers:
+**No data was lost, and none of 45,022 tokens differed from the reference. Usage was exact in all seven runs whose streams finished.** Two smaller promises failed at stations with workers:
 [the time of deletion](bugs/stopped-worker-delays-retention.md), which is fixed, and [the polls of a background response](bugs/background-polls-at-workers.md), which is open.
 
 ## Promises and checks
@@ -22,16 +22,16 @@ the new retention sweep and usage settlement, hosts' roles, followers that are s
 
 ## Method
 
-Real processes on `small` with bands, 9 planes, and the stand-in cut to 4 layers. Each station had up to two workers, and `service.connections_per_process` was 2.
-The four cores were shared with other work, so the lateness p99 was 100 to 220 ms. A gap within the limit is still evidence, but throughput is not.
+Real processes on `small` with bands, 9 planes unless a run says 4, and the stand-in cut to 4 layers. Each station had up to two workers, and `service.connections_per_process` was 2, or 1 with two long streams.
+The four cores were shared with other work, so the lateness p99 was 30 to 450 ms. A gap within the limit is still evidence, but throughput is not.
 
 Sessions used three API keys, one with `max_streams = 3`, and all tiers. Of their requests, 60% were sampled, 35% had log probabilities, and 25% a JSON schema. Some had penalties or traces.
 Completions shared five prompts or continued a reply, so that streams with different seeds shared KV rows.
 A stream was read once, or with reconnects at random stations after 1 to 20 tokens or 0.05 to 1 s, or by three readers at once, or it was suspended or deleted.
 Another client sent each request with `n = 3` twice at once, and a batch of 24 lines ran beside them.
 
-Faults came every 3 to 9 emulated seconds on average, lasted 0.5 to 16 s, and overlapped. They killed, paused or isolated a worker, a scheduler, a station, the busiest satellites, a plane or a region,
-cut a station's or satellite's links, or killed, paused or wiped a store member. With three launchers, one was also killed, paused or sent SIGTERM.
+Faults came every 2 to 9 emulated seconds on average, lasted 0.5 to 16 s, and overlapped. They killed, paused or isolated a worker, a scheduler, a station, the busiest satellites, a plane or a region,
+cut a station's or satellite's links, or killed, paused or wiped a store member. With three launchers, one could also be killed, paused or sent SIGTERM.
 
 ## Runs
 
@@ -43,6 +43,19 @@ Each ran once, on 317dd6c unless it says otherwise. Times are wall-clock seconds
 | etcd, 3 launchers, 4 cells, with a restore. Three satellites were added and two retired | 150, 2 | 19 | 30 | 5,534 | 2,192 | 8.3 | Passed |
 | etcd, 1 launcher, 1% of frames lost, a fault every 2 s | 150, 2 | 54 | | 325 | None | 8.3 | Stopped during the restart, because three clusters had saturated the cores |
 | Embedded, 1 launcher, 0.5% of frames lost, most faults on stations' processes | 150, 1.5 | 25 | 91 | 20,351 | 7,393 | 8.2 | Passed |
+| etcd, 3 launchers with roles, and a rollout that switched 1 of 4 lanes | 150, 1.5 | 17 | 31 | 5,534 | 2,236 | 8.3 | Saturated. One stream and the batch did not finish |
+| etcd, 1 launcher, 4 planes, 22 sessions and three long streams | 200, 1 | 19 | 32 | 5,771 | 2,683 | 9.6 | Saturated. The long streams and the batch did not finish |
+| etcd, 1 launcher, 4 planes, a faster board, two long streams that finished after the restart | 170, 1 | 16 | 39 | 15,433 | 6,096 | 8.2 | Passed |
+| e1442ef: etcd, 3 launchers of which one was killed, 4 cells | 200, 2 | 12 | 77 | 14,572 | 5,816 | 8.2 | Passed |
+| e1442ef: embedded, 1 launcher, 4 planes, a faster board, two long streams, faults only on stations' processes | 200, 1 | 25 | 63 | 17,863 | 7,946 | 8.1 | Passed |
+| e1442ef: embedded, 3 launchers with roles. Three satellites were added and two retired | 85, 1.5 | 7 | 52 | 12,807 | 5,303 | 6.6 | Passed |
+
+A long stream has 1,030 tokens and three readers, one of which reconnects at each of the tokens 995 to 1,003. Only the run on e1442ef passed that pack boundary under faults.
+Gaps were checked until the kill of everything.
+
+In the two saturated runs, the lateness p50 was 20 to 40 ms, and work was unfinished 100 emulated seconds after the restart. So the usage check failed there, and shows little:
+the totals had one token more than the client for each stream that was still generating, and lacked the batch's remaining lines. A `flex` line waits on a congested host, as documented.
+In the rollout's run, one resume got `generation_stalled` eight times, for 66 emulated seconds, before its stream continued. The cause was not examined.
 
 A further run on etcd sent bursts of six requests to one station with two workers:
 
@@ -54,7 +67,7 @@ A further run on etcd sent bursts of six requests to one station with two worker
 | Workers start at a drained station, and at an isolated one | 503, 6 of 6 each |
 | Workers stop when unused, and start again | All served, and the token counter of `/metrics` did not fall |
 | Workers are killed under four background responses | All finished, and usage was exact. Three finished late, which led to the open bug |
-| A retention of 40 s | No early deletion. One stream was gone when it was read after 132 s, and four were still there after 91 s |
+| A retention of 40 s | No early deletion. One stream was gone when it was read after 132 s, and four were still there after 91 s. After the fix, in a shorter script, four were gone between 58 and 63 s |
 
 ## Observations
 
@@ -64,6 +77,6 @@ A further run on etcd sent bursts of six requests to one station with two worker
 
 ## Not tried
 
-A full-size fleet, a real model, an external etcd, a full store, old disks, power loss, upgrades, fixed lanes, public prefixes, tools, stop strings, streamed Responses, and the gateway.
+A seat's preemption was not observed directly, and no rollout completed. Also not tried: a full-size fleet, a real model, an external etcd, a full store, old disks, power loss, upgrades, fixed lanes, public prefixes, tools, stop strings, streamed Responses, and the gateway.
 The runs did not count how often a token came from a lane's log, a replica or another station's announcement, so they show only that faults which should cause these gave no wrong token.
 The harness was a throwaway script, and was not tested against deliberately wrong answers.
