@@ -18,7 +18,7 @@ Cells divide the shell among schedulers that each have as many satellites as `lu
 
 A satellite that reaches only the border is unusable, but not lost. Near a pole one failed link causes that, and stations would otherwise discard its rows.
 
-The limits of 110% and 125% of the mean load were chosen by reasoning, and not compared with others. With one limit for both, a near cell would sit at it, and refuse its own sessions' next turns.
+The limits were first 110% and 125% of the mean load, and [are now 100% and 110%](#balance). With one limit for both, a near cell would sit at it, and refuse its own sessions' next turns.
 
 ## Results
 
@@ -37,14 +37,70 @@ In the last row, 7 requests were refused, and the busiest station took 0.92 core
 In the 10 s after the loss of host 0 of 50, which has that station, no node exceeded 0.58 cores, and in the next 10 s none 0.53. Nothing was refused, and the longest gap was 6.2 s.
 
 On `lumara-4x` with 1,600 sessions and a ramp of 20 s, a scheduler took 0.32 cores after the ramp. After the loss of one of 16 hosts it took 0.58 for 10 s, and then 0.47.
-The longest gap was 7.5 s. That run refused 60 requests in and after its ramp, and none after the loss. The cause of the refusals was not examined in either run.
+The longest gap was 7.5 s. That run refused 60 requests in and after its ramp, and none after the loss. [The refusals](#the-refusals) came from the ramps.
 
 On real processes, `small` with four cells served 8 sessions for 30 s, with 0 of 435 tokens wrong.
 
 The fault seeds `cells` 0 to 59 pass. Of the first 36, 7 lose a scheduler, 12 have two for one cell, 11 move a decoding stream to another cell, and 21 hold slots in two.
 None decodes on a replica, so a separate test does.
 
-Next: `record_requirements` and `choose_workers` still visit the streams that have not changed, and had 18% of the profile without the scan of rows.
+## Less work per pass
+
+To compare versions, I recorded every call into one cell's scheduler in the simulation, and replayed those calls alone. A digest of all returned placements and offers shows whether a decision changed.
+
+The profile was flat, and 40% of it was the update of a band's groups, 64 to 77 times a second. Each update rebuilt every lane's window and placements, and found its rows twice on arrays of the whole shell.
+552b161 keeps what has not changed, finds the rows once on the band's arrays, and skips the streams that a report does not change.
+
+| Recorded scheduler | Passes | Cores before | After | Digest |
+| --- | --- | --- | --- | --- |
+| `lumara`, with the loss of one of 8 hosts | 2,395 | 0.28 | 0.21 | Equal |
+| A cell of `lumara-4x`, with the loss of one of 16 | 690 | 0.26 | 0.21 | Equal |
+
+Both versions ran side by side, once, on shared cores. The parts were not timed separately. The arrays of prefill and of the memory budget still cover the shell.
+Most of the gain in the table below is not from this change: a scheduler now has [its own process](station-workers.md), and was about 40% of its station's CPU before.
+
+| `lumara-10x`, `--ramp-s 40`, simulated once each | Busiest scheduler, before | At ece3820 | Transactions per token, before | At ece3820 |
+| --- | --- | --- | --- | --- |
+| The end of the ramp | 0.72 cores | 0.49 | 1.16 | 1.18 |
+| The 10 s after it | 0.51 | 0.30 | 1.10 | 1.12 |
+| The 10 s after the loss of host 0 | 0.57 | 0.38 | 1.29 | 1.21 |
+| The next 10 s | 0.43 | 0.32 | 1.25 | 1.13 |
+
+FINAL
+
+## Transactions after the loss of a host
+
+A lost host can take all links of another station, whose streams are then delegated. Counting the transactions by their keys showed two causes, on `lumara-4x` with one of 16 hosts lost:
+
+| Cause | Per token, in the first and the next 10 s | Change | After it |
+| --- | --- | --- | --- |
+| A follower read each token from the store | 0.14, 0.11 | 3798f2a: the announcement of a save has the saved values. A follower reads only after a gap, for large values, and for the last token | 0.04 in the first 10 s, which have the resumes' reads |
+| Each settlement tried to remove the pending usage of every stream, and failed for those that had saved another token | 0.06, 0.06 | 0685b9f: it skips those with a save in the last second | The steady total fell from 1.10 to 1.06, in runs with different ramps |
+
+I first removed pending usage only once it had nothing new to count. That needs no clock, but delays every removal by a round, and four tests require one round.
+
+## The refusals
+
+Each refusal was logged with its station, its cell and the caller. The ramps of 20 and 40 s start 80 and 100 streams a second, where `chat` starts 17 and 42.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The prompt limit, as designed | A mock prompt takes 2.7 s and a full cell admits 32, so four cells take 48 a second and nine 108 (calculated). All four cells' loads were 0.98 to 1.12 | None. With a ramp of 30 s or `chat`'s 95, `lumara-4x` refuses nothing |
+| A prompt followed an offer that was up to 0.5 s old, and waited in that cell until its 3 s had passed | 8 of 23 refusals on `lumara-10x`, while other cells were at 0.73 to 0.84 | ece3820: it moves to a cell with room |
+| A cell divided its room equally among all stations, although reports take longer the more cells there are | The other 15 were in the busiest station's queue | ece3820: it divides by the stations per cell |
+
+With both changes, and the stations' workers, the ramp of 40 s on `lumara-10x` refused 6 instead of 23. That of 20 s on `lumara-4x` refused 58 instead of 67. The benchmark now fails on any refusal.
+
+## Balance
+
+The two cells nearest to the busiest stations stay at the limit. Simulated on `lumara-4x` with `chat`'s ramp, once each, 25 s after it:
+
+| Limits for a new session, and for a cached prefix | Streams by cell | Pipelines by cell |
+| --- | --- | --- |
+| 110% and 125%, plus 16 streams | 275, 289, 361, 360 | 6.5, 6.5, 4, 4 |
+| **100% and 110%,** plus 16 | 309, 312, 333, 331 | 5.5, 5.5, 5, 5 |
+
+The mock has no queues, so the gain in first tokens was not measured, and neither was the cost of the longer routes.
 
 ## One cell is unchanged
 

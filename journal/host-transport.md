@@ -129,4 +129,11 @@ Measured on real processes with `benchmarks.cell_load --band-count 3 --duration 
 | After | 37.1 ms | 85.2 | 475 / 889 ms | 19 | 214 ms |
 
 Both were host-limited, and 37 ms is above the 33 that 50 hosts allow. [Later runs](relay-slack.md#one-cell-of-lumara-10x) on quieter cores needed 21 to 22. **The whole cell of 17 bands has no result.** Its one run was not ready after 290 s, and
-its logs were lost. A second start with the same settings was ready after 51 s. The cause is not known.
+its logs were lost. A second start with the same settings was ready after 51 s.
+
+The cause is not proven, but the benchmark had a defect that gives exactly this. It watched only its first launcher, which waits for ever for a missing host, so the exit of any other, as for a port in use,
+hung it for ten minutes without a message. c3a420b reports that exit with its log. In six starts of 17 launchers with 4 planes, five were ready in 39 to 63 s. In the sixth, two hosts were still unreachable after
+25 s, when my own timeout ended it, and their logs were lost in the same way. Twelve starts of 4 launchers, and those of [37 and 74 machines](scaling.md#lumara-4x-with-cells-on-real-machines), had no failure.
+
+**Wrong guesses.** That each satellite compiles something when Numba's cache is empty: none does, but the benchmark first compiles for 110 to 140 s, which its time to `ready` omits. And that a station
+near the pole sees only the satellites outside the cell: each has a live link throughout the first 500 s.
