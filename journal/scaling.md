@@ -150,7 +150,60 @@ satellites. The clients get one of 4. That makes 292 cores.
 | 80 to 95 | 2,168 | 480 / 1,099 ms | 37 ms | 61 cores | The first ones |
 | 100 to 360 | 1,039, and 288 at the end | 490 / 1,849 ms | 91 ms | 47 cores | 9,744 requests in the whole run |
 
-The estimate of the CPU was too high, and I had not expected the steal. From 80 to 95 s the satellites' hosts computed for 29 to 52% of the time, and the hypervisor withheld 21% more on average, and up to 56%.
+The estimate of the CPU was too high, and I had not expected the steal, which led to [a collapse](bugs/slow-host-collapse.md). From 80 to 95 s the satellites' hosts computed for 29 to 52% of the time, and the hypervisor withheld 21% more on average, and up to 56%.
 On the earlier eight hosts that was 4%. So the median host was 58% busy and the worst 93%.
 
 **Run 2 therefore has 64 hosts of satellites,** one for each band of each cell, which halves their load. Stations get six hosts, and etcd three of 4 cores: 576 cores in all. It asks the same two questions.
+
+### Run 2: 64 hosts of satellites
+
+14f5eb1, which also requests lost token reports instead of restarting. All 74 hosts were ready after 78 s. Run 2a (seed 62) had no faults, and run 2b (seed 63) followed on the same cluster.
+The hypervisor again withheld 20% of the satellites' hosts' time, and up to 66% on single ones. They computed for 12 to 43% of it.
+
+| Run and seconds | Tokens/s | ITL p50 / p99 | First token p50 / p99 | Requests with a refusal or an error | p99 lateness |
+| --- | --- | --- | --- | --- | --- |
+| Required | | 600 ms at p99 | 5.1 / 25 s | 0 | |
+| 2a, 100 to 200 | 2,514 | 480 / 1,144 ms | 4.3 / 19 s | 0 | 18 to 79 ms, by 10 s |
+| **2a, 100 to 360** | 1,938 | 483 / 1,260 ms | 5.5 / 111 s | 3,403 | 158 ms |
+| 2b, 100 to 130, before the faults | 2,553 | 481 / 763 ms | 3.8 / 20 s | 0 | 17 to 30 ms |
+| **2b, 100 to 480,** with three faults | 2,455 | 476 / 1,191 ms | 5.0 / 31 s | 317 | 21 ms |
+
+**The answer to question 1 is no, on these machines.** It has two limits:
+
+- **The collapse.** Run 2a served its first 210 s without an error. Then [a few starved hosts](bugs/slow-host-collapse.md) took the output down to 1,072 tokens/s, and it was at 1,822 at the end. Twice the hosts only postponed that.
+- **A delay after the lanes, probably the store's.** Outside the collapse, the mean of a stream's ten consecutive gaps had a p99 of 577 to 662 ms. A gap over 700 ms was typically followed by one of 350 to 450, and the arrivals per 100 ms
+  of the six station hosts were correlated by 0.2 to 0.9. In run 2, traced tokens had the same tail whatever the steal of their lane's host. etcd's hosts were 44 to 86% busy, including up to 33% of steal, so
+  4 cores were too few. The clients' own p99 lateness was 29 to 67 ms. The time of a save was not recorded.
+
+I had guessed that the tail came from the lanes' hosts. That held in run 1, whose traced tokens had a p90 of 555 ms on hosts with under 5% of steal, and 838 with over 30%.
+
+**The answer to question 2 is yes.** The faults of run 2b hit whole machines from outside. They were added to the history afterwards, as kills and pauses of those machines' nodes, so that the checker accepts a broken connection only there.
+
+| Fault | Lowest output in 10 s | Back at 90% | Gaps over 10 s, across a resume | Longest |
+| --- | --- | --- | --- | --- |
+| No power for the host of 66 satellites with the busiest station's antennas, started again after 30 s | 82% | Within 20 s | 76 | 57 s |
+| No power for the busiest station's host and for an etcd member's, started again after 30 s | 81% | Within 30 s | 172 | 39 s |
+| A partition of 60 s: a scheduler's host with two stations, an etcd member, and 66 satellites | 89% | Within 30 s of its start | 52 | 33 s |
+
+The further goal that no stream waits over 10 s is missed. Those streams got `overloaded` or `generation_stalled` in time, and resumed.
+
+| Verification | Tokens, all equal to the reference | Read again | Traced | Promises 1 to 4 | Verdict of `verify` |
+| --- | --- | --- | --- | --- | --- |
+| Run 1 | 402,255 | 65,083 | 4,109 | Hold | Failed, for the collapse |
+| Run 2a | 642,136 | 49,956 | 7,634 | Hold | Failed: 7 requests waited too long for a first token or an error |
+| Run 2b | VERIFY_B |
+
+CPU time per token from 100 to 200 s of run 2a:
+
+| Satellites | Stations and schedulers | etcd | Launchers | Controllers | All | Clients |
+| --- | --- | --- | --- | --- | --- | --- |
+| 35.8 ms | 2.9 | 1.5 | 4.3 | 0.1 | 44.6 | 0.12 |
+
+The busiest process of a station took 0.52 cores, and an etcd member up to 1.4. One host over a pole relayed up to 39,000 packets/s, four times the mean. The two clusters cost 51 and 190 core-hours.
+
+**The next run** should first fix the collapse, give etcd 8 cores per member, and record the time of each save. It needs machines with under 5% of steal to say anything about 600 ms.
+
+### The clients and the verification at this size
+
+Against a stub on the 32-core machine, the one process of `bench` received 7,000 tokens/s of 4,000 sessions with 0.36 to 0.46 cores, and its longest callback after the start took 47 ms (two runs, on shared cores).
+At the 0.12 ms per token above, `lumara-10x` would take 0.75 of its core (calculated), which is too near the limit for its timestamps. Verifying run 1 took 0.53 ms of CPU per token, so a run of `lumara-10x` needs about 20 core-minutes.
