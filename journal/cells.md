@@ -1,14 +1,14 @@
 # Cells
 
 One scheduler placed all streams. On `lumara-10x` it needed 9 cores at 2,000 streams (simulated), because each pass visits every stream and each search for a slot every band.
-Cells divide the shell among schedulers that each have as many satellites as `lumara`. **A cell's scheduler now takes up to 0.58 cores at full load, and so still misses the target of 0.5.**
+Cells divide the shell among schedulers that each have as many satellites as `lumara`. **A cell's scheduler now takes 0.27 cores at full load, and 0.48 after the loss of a host** ([simulated](#less-work-per-pass)). The target was 0.5.
 
 ## Design
 
 | Question | Choice | Why |
 | --- | --- | --- |
 | Shape | Rectangles of bands and columns, nearly square | Whole bands keep routes long, and a polar crossing takes half of their links (calculated) |
-| Where a scheduler runs | In a station's process. The cells take the stations in turn from the last, which has the least load | A process of its own needs a new node role in the launcher, the status and the faults. It was not built |
+| Where a scheduler runs | In a station's process. The cells take the stations in turn from the last, which has the least load | A process of its own needs a new node role in the launcher, the status and the faults. That was [built later](station-workers.md) |
 | Standbys | All stations, in groups of stations divided by cells. Each group waits 1.5 s longer, and stations on the first one's host come last | Otherwise a lost scheduler starts 47 others. A single cell has one group, and so behaves as before |
 | Graph | The cell and its neighbors, the border. A station's routes enter there, with delays from one search of the shell per 2 s | A search then visits a ninth of the shell |
 | Arrays | By band and column, the cell's alone. By satellite or link, the shell's | Local ids would need a translation of every message. In the profile, the two largest functions on such arrays have 7% |
@@ -66,7 +66,8 @@ Most of the gain in the table below is not from this change: a scheduler now has
 | The 10 s after the loss of host 0 | 0.57 | 0.38 | 1.29 | 1.21 |
 | The next 10 s | 0.43 | 0.32 | 1.25 | 1.13 |
 
-FINAL
+At af27726, with the default ramp of 60 s and `--steady-s 20 --loss-s 20`, the benchmark passed in its one run. Nothing was refused. The busiest scheduler took 0.27 cores after the ramp, 0.48 in the 10 s after
+the loss of host 0, and then 0.31. Transactions were 1.07, 1.14 and 1.08 per token. In the ramp's last 10 s, which the limit does not cover, one scheduler took 0.58. No other host's loss was run at this size.
 
 ## Transactions after the loss of a host
 
@@ -122,4 +123,4 @@ The later changes for speed were not hashed.
 - A cell whose neighbors are cut off from a station by failed links, and not by silent satellites, believes that the station reaches it.
 - A cell wholly inside a lost region has no reporter. Stations avoid it, but its streams move only after their timeouts.
 - While a stream moves between cells, its old lane gets no new groups. It slides on the fallbacks that it has.
-- No real satellites have run more than a small shell with cells.
+- On [real machines](scaling.md#lumara-4x-with-cells-on-real-machines), one starved host's trouble is not confined to its cell.

@@ -191,7 +191,7 @@ The further goal that no stream waits over 10 s is missed. Those streams got `ov
 | --- | --- | --- | --- | --- | --- |
 | Run 1 | 402,255 | 65,083 | 4,109 | Hold | Failed, for the collapse |
 | Run 2a | 642,136 | 49,956 | 7,634 | Hold | Failed: 7 requests waited too long for a first token or an error |
-| Run 2b | VERIFY_B |
+| Run 2b | 1,076,573 | 66,025 | 11,058 | Hold | Passed |
 
 CPU time per token from 100 to 200 s of run 2a:
 
