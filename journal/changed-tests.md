@@ -344,7 +344,10 @@ All are simulated and repeatable.
 | `test_short_congestion_leaves_no_lasting_limit[1.5-1]` | Its fault starts at the first token, which came 0.16 s earlier. It then ended 56 ms before the station's update that its precondition needs | The fault starts at 1.68 s again. Durations and assertions are unchanged |
 | `test_prefill_backlog_counts_lasting_lateness[0.012-60-2-overloaded]` | The test was wrong. It required a refusal, but the backlog fell to its limit only 0.08 s after the request's timeout. On 2c71000 it fails too if the lateness lasts 59.75 or 60.5 s. Now the fleet has 6.5 pipelines instead of 6.0, and admits the request after 2.8 s | `test_prefill_backlog_counts_lateness_through_a_short_calm` has the same faults, prompts and times. The backlog must be over its limit at the request, which must wait while it is. The slowdown must be within one update of the exact average |
 
-That replacement allows either outcome, so only the case without a calm still requires the refusal. It fails with an average over 15 updates (run). Nobody else has read the last two changes.
+That replacement allows either outcome, so only the case without a calm still requires the refusal. It fails with an average over 15 updates (run).
 
 A fourth test failed after 857b60c, which seats no stream beyond the slots of the scheduled links, except priority ones.
-`test_every_prompt_has_a_valid_pipeline_while_lanes_take_all_spares_and_return_them` needs 31 streams on 28 such slots, so its last four now have that tier. Its counts and assertions are unchanged, and nobody else has read it.
+`test_every_prompt_has_a_valid_pipeline_while_lanes_take_all_spares_and_return_them` needs 31 streams on 28 such slots, so its last four now have that tier. Its counts and assertions are unchanged.
+
+The lead, who wrote none of them, then read these three changes and 7c51854, and accepts all but one without reserve. **The backlog's replacement is weaker in one respect:** no test now requires a refusal after a short calm.
+One attempt to restore that, with a tenth prompt, failed: the request was still admitted. It was not diagnosed or committed.

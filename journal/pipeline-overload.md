@@ -81,3 +81,9 @@ Earlier versions of the model ended their refusals sooner only because about 100
 With 50 sessions, `chat` had first tokens of 2.5 / 8.4 s and an ITL of 461 / 523 ms at p50 / p99 (690cdf8, seed 34, 97 requests, `time_scale` 1 on 16 cores).
 
 Of the band seeds 0 to 999, 997 passed at e976117 (simulated). The other three raised [a false alarm of the stop check](bugs/stop-check-unstarted-chunk.md). All 1,000 pass at faf2f31, which has its fix.
+
+## With repeated chunks and the shorter pass
+
+At ff8a97f, on real processes at `time_scale` 2 on 16 cores, with the surge moved to 105 to 205 s of 245 (seed 71, one run, host-limited at 10 ms): the verdict passed, with 643 tokens/s and no wrong token.
+ITL was 517 / 596 / 758 ms at p50 / p99 / p99.9, the longest gap 1.9 s, and first tokens 9.3 / 57 s. No admitted stream got an error. Refusals fell from 135 to 19 a second within 35 s of the surge's end, and had not stopped when the run did.
+The whole workload, for 400 s before these changes, gave 645 tokens/s, 613 ms and 55 s, and its refusals outlasted the surge by over 80 s.
