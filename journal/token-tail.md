@@ -210,7 +210,7 @@ With 420 sessions the model keeps that order: 561.8 / 681 ms for the chosen row,
 
 The last run is worse than the model's estimate, and worsens with time. It has no counterpart with the earlier constants, so their gain on processes is not established.
 
-[Three alternating runs](../docs/performance.md#the-main-job) at 57650ab gave a p99 of 566, 563 and 566 ms, against 564, 561 and 563 for 6d5362c, and a p99.9 of 668, 670 and 737 against 1,022, 854 and 908.
+Three alternating runs at 57650ab gave a p99 of 566, 563 and 566 ms, against 564, 561 and 563 for 6d5362c, and a p99.9 of 668, 670 and 737 against 1,022, 854 and 908.
 So p99 is 2 ms worse in every pair. Sessions wait less for first tokens, and 6% more streams decode, which probably explains it. The aims of 560 and 700 ms are missed, and the model's estimate was 5 ms too low.
 First tokens took 4.1 to 4.2 s at p50, against 3.8 at 0f43158 with other seeds. The steeper cost takes half a pipeline in the model, so it may have cost that; no run separates the two.
 
@@ -315,3 +315,12 @@ and over the whole run it had a p99 of 661 ms and a p99.9 of 825. So the table h
   Pausing random satellites for 0.03 to 0.45 s around 26 snapshots caused no restart in the simulator. One suspect: a pass whose partner declines it, and which has no fallback, keeps its board through seven timeouts, or 3.8 s.
 - Three of 336 second tokens took 660 to 730 ms. In each, the first token arrived within 30 ms of the members' last rows.
 - A copy over a pair's link adds about 20 ms to a token. Probably a second bulk frame starts just before the next step reserves the link. Allowing one frame per step might gain 2 ms of p99, and would slow the copies.
+
+## All changes together, at ed3fb5d
+
+[Three alternating runs](../docs/performance.md#the-main-job) on new seeds gave a p99 of 561, 554 and 555 ms, against 597, 563 and 562 for 6d5362c. The first pair had 0.5 and 2.2 cores of steal, so the gain is the other two's 7 to 10 ms.
+The first run misses 560 ms by 0.8, all in its first minute: its minutes had 574, 556 and 558 ms. The others had 553, 554 and 554, and 551, 553 and 559. p99.9 and the longest gap met 700 ms and 2 s in each.
+These runs do not separate the changes above from [the shorter pass](deferred-units.md). CPU per token was lower in each pair, so the rise in one run with [repeated chunks](prefill-latency.md) did not recur.
+
+The same command at 57650ab, with the seeds 31 to 33, had given an ITL p50 of 520 ms, first tokens of 4.1, 4.2 and 4.1 s at p50 and 17, 20 and 21 s at p99, 610, 599 and 598 tokens/s, and 27.6, 25.7 and 27.3 ms of CPU per token.
+Beside it, 6d5362c had first tokens of 8.0, 7.7 and 7.5 s and 66, 64 and 60 s, and 28.3, 25.7 and 26.2 ms.
