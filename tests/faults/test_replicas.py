@@ -18,6 +18,7 @@ from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.station.admission.congestion_window import MAX_HOST_DELAY_S
 from orbitmesh.station.bands.kv.replica_set import MAX_REPLAY_COUNT
+from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import RELIABLE_LINKS, SLICED_BANDS, STRIP_SHELL, LoanCluster, start_mesh
 from tests.support.replica_faults import (
@@ -273,3 +274,11 @@ def test_next_turn_finds_its_prefix_on_the_replica_of_a_lost_lane(tiny_model):
     next_stream = open_stream(cluster, history, 5, station_index=1)
     next_stream.check_reply()
     assert next_stream.cached_count >= len(history) - 2
+
+
+@pytest.mark.parametrize("missing_count", [0, 1])
+def test_generation_fails_over_only_with_its_prompts_log_probabilities(tiny_model, missing_count):
+    """A generation lacks them if an earlier one completed the replica, and saved no token."""
+    _, _, generation = start_stream(tiny_model)
+    generation.prompt_logprobs = PromptLogprobTable(missing_count)
+    assert (generation._replicas.switch_to_replica() is None) == bool(missing_count)

@@ -144,9 +144,12 @@ class KvReplicaSet:
         self.open_run()
 
     def switch_to_replica(self) -> Lane | None:
-        """Make a complete replica the source of a new run, and return it, unless it is lost too."""
+        """Make a complete replica the source of a new run, and return it, unless it is lost too.
+
+        Its rows do not yield the prompt's log probabilities, so a generation without those needs a prefill.
+        """
         lane, lost = self.remote.get_complete_lane(), self._services.lost_satellites
-        if lane is None or self._has_lost_ring(lane.groups):
+        if lane is None or self._has_lost_ring(lane.groups) or not self._owner.prompt_logprobs.is_complete:
             return None
         self.reopen_run(was_decoding=False)
         self._replica_deadline = self._services.environment.now + REPLICA_TIMEOUT_S
