@@ -4,8 +4,11 @@ import httpx
 import pytest
 
 from orbitmesh.api import limits
+from orbitmesh.api.background_positions import SLOT_BYTES, SLOT_COUNT, Position, PositionTable
+from orbitmesh.api.http import server
 from orbitmesh.protocol import http_codes
 from orbitmesh.protocol.streams import StreamError
+from orbitmesh.runtime.host.shared_memory import SharedSlots
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, parse_events
 from tests.support.cluster import wait_until
 from tests.support.fake_station import serve_fake_station
@@ -90,6 +93,30 @@ def test_poll_reports_why_a_background_response_has_stopped(tiny_model, monkeypa
         assert_error(station.client.get(path), http_codes.STATUS_BY_CODE[code], code)
         station.refusal, station.token_time_s = None, 0.01
         wait_until(lambda: station.client.get(path).json().get("status") == "incomplete", 10)
+
+
+def test_poll_reports_the_error_of_another_process(tiny_model, monkeypatch):
+    """The two servers share their slots as a station's processes do, and no poll starts a takeover."""
+    slots = SharedSlots(SLOT_COUNT, Position, SLOT_BYTES)
+    monkeypatch.setattr(server, "PrivateSlots", lambda: slots)
+    monkeypatch.setattr(limits, "BACKGROUND_TAKEOVER_S", 600)
+    with serve_stream_cluster(tiny_model) as (process, other_process):
+        process.prefill_s = 10**6
+        path = f"/v1/responses/{process.client.post('/v1/responses', json=BODY).json()['id']}"
+        process.fail_generations("grammar_failed")
+        wait_until(lambda: process.client.get(path).is_error, 10)
+        assert_error(other_process.client.get(path), 400, "grammar_failed")
+
+
+def test_position_table_keeps_the_latest_position_of_the_latest_streams():
+    table, message = PositionTable(SharedSlots(SLOT_COUNT, Position, SLOT_BYTES)), "\U0001f6f0" * 1000
+    stream_ids = [f"{index:032x}" for index in range(2 * SLOT_COUNT)]
+    for stream_id in stream_ids:
+        table.update_position(Position(stream_id, 2), error_code="grammar_failed", error_message=message)
+        table.update_position(Position(stream_id, 1), first_poll_time=1.0)
+    assert all(table.get_position(stream_id, 2).error_code for stream_id in stream_ids[-256:])
+    assert not any(table.get_position(stream_id, 2).error_code for stream_id in stream_ids[:256])
+    assert table.get_position(stream_ids[-1], 3) == Position(stream_ids[-1], 3)
 
 
 def test_background_response_without_a_slot_leaves_its_idempotency_key_free(tiny_model):

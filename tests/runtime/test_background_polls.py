@@ -20,7 +20,6 @@ def poll_response(url, response_id):
     assert response.raise_for_status().json()["status"] == "in_progress"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Each process has its own poll times")
 def test_two_polls_at_different_processes_continue_a_background_response(tmp_path, tiny_model):
     arguments = [text for setting in SETTINGS for text in ("--set", setting)]
     with start_cluster(tmp_path, tiny_model.directory, *arguments) as cluster, ExitStack() as sockets:

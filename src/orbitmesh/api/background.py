@@ -2,12 +2,11 @@
 
 import asyncio
 import time
-from collections import OrderedDict
 from contextlib import ExitStack
-from dataclasses import dataclass
 from functools import partial
 
 from orbitmesh.api import limits
+from orbitmesh.api.background_positions import PositionTable
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.connection import Connection, EnterNode
 from orbitmesh.api.http.fair_sharing import FairPool
@@ -16,26 +15,20 @@ from orbitmesh.api.station_interface import StreamService
 from orbitmesh.protocol.http_codes import get_retry_delay
 
 
-@dataclass
-class _Position:
-    """What this station knows of a stream while it has a given number of tokens."""
-
-    first_poll_time: float | None = None
-    error: ApiError | None = None
-    """The error that ended this station's latest attempt to generate the next token."""
-    is_retried: bool = True
-
-
 class BackgroundStreams:
     def __init__(
-        self, streams: StreamService, enter_node: EnterNode, metrics: StationMetrics, time_scale: float
+        self,
+        streams: StreamService,
+        enter_node: EnterNode,
+        metrics: StationMetrics,
+        time_scale: float,
+        positions: PositionTable,
     ) -> None:
         self._streams = streams
         self._connect = partial(Connection, enter_node=enter_node, metrics=metrics, time_scale=time_scale)
         self._slots = FairPool(limits.MAX_BACKGROUND_COUNT, "background responses")
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._positions: OrderedDict[tuple[str, int], _Position] = OrderedDict()
-        """By stream id and token count."""
+        self._positions = positions
 
     @property
     def has_streams(self) -> bool:
@@ -60,25 +53,19 @@ class BackgroundStreams:
 
     async def handle_poll(self, stream_id: str, scope: str, token_count: int) -> None:
         """Continue a stream that has stopped growing, and raise ApiError if this station cannot."""
-        position = self._get_position(stream_id, token_count)
+        position, now = self._positions.get_position(stream_id, token_count), time.monotonic()
         if position.first_poll_time is None:
-            position.first_poll_time = time.monotonic()
-        has_stopped = time.monotonic() - position.first_poll_time >= limits.BACKGROUND_TAKEOVER_S
+            self._positions.update_position(position, first_poll_time=now)
+        has_stopped = now - (position.first_poll_time or now) >= limits.BACKGROUND_TAKEOVER_S
         if has_stopped:
             await self.keep_generating(stream_id, scope)
-        error = position.error
-        if error and (not position.is_retried or (has_stopped and error.code == "no_lane_available")):
-            raise ApiError(error.code, str(error))
-
-    def _get_position(self, stream_id: str, token_count: int) -> _Position:
-        position = self._positions.setdefault((stream_id, token_count), _Position())
-        if len(self._positions) > limits.MAX_REQUEST_COUNT:
-            self._positions.popitem(last=False)
-        return position
+            position = self._positions.get_position(stream_id, token_count)
+        code = position.error_code
+        if code and (not position.is_retried or (has_stopped and code == "no_lane_available")):
+            raise ApiError(code, position.error_message)
 
     async def _follow_stream(self, stream_id: str, scope: str, is_attached: asyncio.Event) -> None:
         starting_after, progress_time = -1, time.monotonic()
-        position: _Position | None = None
         while True:
             connection = self._connect(partial(self._streams.resume_stream, stream_id, scope, starting_after))
             connection.is_error_counted = False
@@ -90,14 +77,21 @@ class BackgroundStreams:
                     starting_after = connection.deliveries[-1][0].sequence_number
                     progress_time = time.monotonic()
                     connection.deliveries.clear()
-                elif connection.is_live and position and position.is_retried:
-                    position.error = None
-            if connection.error is None:
+                elif connection.is_live:
+                    position = self._positions.get_position(stream_id, starting_after + 1)
+                    if position.error_code and position.is_retried:
+                        self._positions.update_position(position, error_code=None)
+            if (error := connection.error) is None:
                 return
-            position = self._get_position(stream_id, starting_after + 1)
-            position.error = connection.error
             has_timed_out = time.monotonic() >= progress_time + limits.BACKGROUND_RETRY_TIMEOUT_S
-            if has_timed_out or not connection.error.is_temporary:
-                position.is_retried = False
+            should_retry = error.is_temporary and not has_timed_out
+            position = self._positions.get_position(stream_id, starting_after + 1)
+            self._positions.update_position(
+                position,
+                error_code=error.code,
+                error_message=str(error),
+                is_retried=position.is_retried and should_retry,
+            )
+            if not should_retry:
                 return
-            await asyncio.sleep(get_retry_delay(connection.error.code))
+            await asyncio.sleep(get_retry_delay(error.code))

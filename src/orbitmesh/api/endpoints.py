@@ -15,6 +15,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric
 
 from orbitmesh.api import limits
 from orbitmesh.api.background import BackgroundStreams
+from orbitmesh.api.background_positions import PositionTable
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.authentication import ANONYMOUS_CLIENT, authenticate_request, get_idempotency_key
 from orbitmesh.api.http.bodies import decode_fields, get_max_body_size, read_body
@@ -56,6 +57,7 @@ class Endpoints:
         enter_node: EnterNode,
         time_scale: float,
         shared_metrics: SharedMetrics | None,
+        positions: PositionTable,
     ) -> None:
         context = station.context
         context_limit = get_context_limit(context)
@@ -78,7 +80,7 @@ class Endpoints:
             scheduler,
             FairWorker(),
             FairPool(limits.MAX_BUFFERED_BYTES, "buffered bytes"),
-            BackgroundStreams(station.streams, enter_node, self.metrics, time_scale),
+            BackgroundStreams(station.streams, enter_node, self.metrics, time_scale, positions),
         )
         self._saved_responses = SavedResponses(self._context, station.streams, self._parser)
         self._model_fields = {

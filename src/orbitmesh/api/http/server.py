@@ -11,6 +11,7 @@ from starlette.types import ASGIApp
 
 from orbitmesh.api import limits
 from orbitmesh.api.background import BackgroundStreams
+from orbitmesh.api.background_positions import PositionSlots, PositionTable, PrivateSlots
 from orbitmesh.api.endpoints import Endpoints
 from orbitmesh.api.http.app import create_app
 from orbitmesh.api.http.authentication import Authenticator
@@ -36,14 +37,16 @@ async def serve_api(
     allowed_origins: Sequence[str] = (),
     sharing: SocketSharing | None = None,
     shared_metrics: SharedMetrics | None = None,
+    position_slots: PositionSlots | None = None,
 ) -> None:
     """Serve until canceled, or until a worker has been unused for WORKER_IDLE_TIMEOUT_S.
 
-    A station with workers gives the last two arguments. A worker has no listening_socket, and runs no batch.
+    A station with workers gives the last three arguments. A worker has no listening_socket and runs no batch.
     """
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     scheduler = LoopScheduler()
-    endpoints = Endpoints(station, scheduler, enter_node, time_scale, shared_metrics)
+    positions = PositionTable(position_slots or PrivateSlots())
+    endpoints = Endpoints(station, scheduler, enter_node, time_scale, shared_metrics, positions)
     app, batch_runner = create_app(station, endpoints, allowed_origins)
     authenticator = Authenticator(station.accounts)
     coroutines = [serve_limited_app(app, listening_socket, authenticator, scheduler, sharing)]

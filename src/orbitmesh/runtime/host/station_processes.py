@@ -6,6 +6,7 @@ import time
 from collections.abc import Collection, Coroutine, Sequence
 from typing import Any
 
+from orbitmesh.api.background_positions import SLOT_BYTES, SLOT_COUNT, Position
 from orbitmesh.api.http.connection import EnterNode
 from orbitmesh.api.http.server import serve_api
 from orbitmesh.api.http.socket_sharing import SocketChannel, SocketDispatcher, SocketReceiver, SocketSharing
@@ -30,6 +31,9 @@ class StationProcesses:
         self._metric_slots = {
             station: SharedSlots(SLOTS_PER_PROCESS * (nodes.worker_count + 1), MetricSnapshot)
             for station in {nodes.get_station(worker) for worker in self._channels}
+        }
+        self._position_slots = {
+            station: SharedSlots(SLOT_COUNT, Position, SLOT_BYTES) for station in self._metric_slots
         }
 
     def wait_until_needed(self, worker: int) -> None:
@@ -56,9 +60,16 @@ class StationProcesses:
             else:
                 channels = {worker: self._channels[worker] for worker in workers}
                 sharing = SocketDispatcher(node, channels, scenario.service.connections_per_process)
-        time_scale = scenario.emulation.time_scale
+        time_scale, position_slots = scenario.emulation.time_scale, self._position_slots.get(main_node)
         server = serve_api(
-            station, listening_socket, enter_node, time_scale, allowed_origins, sharing, metrics
+            station,
+            listening_socket,
+            enter_node,
+            time_scale,
+            allowed_origins,
+            sharing,
+            metrics,
+            position_slots,
         )
         await asyncio.gather(server, *coroutines)
 
