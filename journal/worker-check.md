@@ -4,7 +4,7 @@ A tester who wrote none of the code tried to lose confirmed data or get a wrong 
 the new retention sweep and usage settlement, hosts' roles, followers that are sent their tokens, and tokens that are taken from a lane's log.
 
 **No data was lost, and none of 45,022 tokens differed from the reference. Usage was exact in all seven runs whose streams finished.** Two smaller promises failed at stations with workers:
-[the time of deletion](bugs/stopped-worker-delays-retention.md), which is fixed, and [the polls of a background response](bugs/background-polls-at-workers.md), which is open.
+[the time of deletion](bugs/stopped-worker-delays-retention.md), which is fixed, and [the polls of a background response](bugs/background-polls-at-workers.md), which was fixed later.
 
 ## Promises and checks
 
@@ -71,7 +71,7 @@ A further run on etcd sent bursts of six requests to one station with two worker
 
 ## Observations
 
-- A `POST /fleet` that waits while its launcher stops gets a plain 500. The retirement still completed.
+- A `POST /fleet` that waits while its launcher stops got a plain 500, and [now gets a 503](bugs/traceback-at-shutdown.md). The retirement still completed.
 - A restart of all hosts logs ``drained until `orbitmesh drain --undo` `` for a host that was killed during its SIGTERM drain. That host ends the drain itself moments later.
 - A wrong guess: that tokens from a lane's log could belong to another stream with the same prompt. The code compares the stream's id, and the shared prompts showed no such token.
 

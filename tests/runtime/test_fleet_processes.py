@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import httpx
@@ -65,6 +66,17 @@ def check_fleet(cluster, added, retired):
         wait_until(lambda name=name: cluster.get_node(name)["details"].get("block_count"))
 
 
+def check_stop_during_change(cluster, satellite):
+    cluster.inject_fault("kill", nodes=[satellite])
+    url = f"{cluster.admin_url}/fleet"
+    with ThreadPoolExecutor(1) as executor:
+        request = executor.submit(httpx.post, url, json={"add": [satellite]}, timeout=REQUEST_TIMEOUT_S)
+        wait_until(lambda: httpx.get(url, timeout=REQUEST_TIMEOUT_S).json()["joining"])
+        assert cluster.stop() == 0
+    assert request.result().status_code == 503
+    assert "the launcher is stopping" in request.result().json()["detail"]
+
+
 def create_release(directory, release, protocol_version):
     """Return the environment in which a launcher takes this source for another release."""
     (directory / "orbitmesh-9.dist-info").mkdir(parents=True)
@@ -114,6 +126,8 @@ def test_changes_outlast_a_restart_and_are_in_backups(tiny_model, tmp_path, layo
             cluster.wait_until_ready()
             check_fleet(cluster, DEAD[:1], [retired])
             create_completion(cluster, [tiny_model])
+            if is_restored:
+                check_stop_during_change(cluster, DEAD[1])
 
 
 @pytest.mark.parametrize("layout", list_layouts("bands"))

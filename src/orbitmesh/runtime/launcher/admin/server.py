@@ -12,6 +12,7 @@ from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from fastapi.responses import JSONResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from pydantic import BaseModel, ValidationError
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.bodies import read_body
@@ -37,6 +38,10 @@ from orbitmesh.validation import describe_validation_error
 LOOPBACK_HOST_NAMES = ("127.0.0.1", "localhost", "[::1]")
 MAX_CONNECTION_COUNT = 256
 METRICS_LATENESS_WINDOW_S = 60.0
+STOP_MESSAGE = (
+    "the launcher is stopping; a change that it has already saved continues, so repeat the request at "
+    "another host or after the restart"
+)
 Model = TypeVar("Model", bound=BaseModel)
 
 
@@ -74,6 +79,29 @@ def convert_store_errors() -> Iterator[None]:
         raise HTTPException(504, str(error)) from error
 
 
+class StopErrorMiddleware:
+    """Answers a request that the launcher's stop cancels with a 503, where uvicorn would send a plain 500."""
+
+    def __init__(self, app: ASGIApp) -> None:
+        self._app = app
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        has_responded = False
+
+        async def send_message(message: Message) -> None:
+            nonlocal has_responded
+            has_responded = True
+            await send(message)
+
+        try:
+            await self._app(scope, receive, send_message)
+        except asyncio.CancelledError:
+            if not has_responded:
+                response = JSONResponse({"detail": STOP_MESSAGE}, 503, {"Connection": "close"})
+                await response(scope, receive, send)
+            raise
+
+
 def create_json_response(body: Any) -> Response:
     return Response(msgspec.json.encode(body), media_type="application/json")
 
@@ -82,6 +110,7 @@ def create_admin_app(
     cluster: Cluster, drains: Drains, fleet: FleetChanges, rollouts: HostRollouts, api_key: str | None
 ) -> FastAPI:
     app = FastAPI(openapi_url=None, dependencies=[Depends(check_request_origin)])
+    app.add_middleware(StopErrorMiddleware)
     scenario = cluster.deployment.scenario
 
     @app.get("/status")
