@@ -3,6 +3,7 @@
 from unittest.mock import Mock
 
 import numpy as np
+import pytest
 
 from orbitmesh.controller.activations import HALF_LIFE_S, MIN_POSITION_COUNT, ActivationHistory
 from orbitmesh.controller.fleet import OUTAGE_TIMEOUT_S, SATELLITE_TIMEOUT_S, Fleet
@@ -74,15 +75,28 @@ def test_outage_of_several_planes_starts_no_repair_for_minutes(tiny_model):
     assert len(cluster.get_leader_status()["failed_satellites"]) >= 16
 
 
-def test_late_reports_do_not_postpone_the_failure_of_a_lost_plane(cluster):
-    fleet, lost_plane, late_satellite = Fleet(cluster.context, None), set(range(8)), 8
+def find_failed_satellites(context, lost_satellites, report_times):
+    """Run until the first timeout. Satellites outside report_times report every second."""
+    fleet = Fleet(context, None)
     for second in range(int(SATELLITE_TIMEOUT_S)):
-        for satellite in set(cluster.nodes.satellites) - lost_plane:
-            if satellite != late_satellite or second in (0, 15, 43):
+        for satellite in set(context.nodes.satellites) - set(lost_satellites):
+            if second in report_times.get(satellite, [second]):
                 fleet.record_satellite_report(Mock(SatelliteReport, satellite=satellite, lanes={}))
-        fleet.record_station_report(cluster.nodes.stations[0], Mock(StationReport, has_uplink=True))
+        fleet.record_station_report(context.nodes.stations[0], Mock(StationReport, has_uplink=True))
         fleet.advance_time(1)
-    assert fleet.failed_satellites == lost_plane
+    return fleet.failed_satellites
+
+
+@pytest.mark.parametrize(
+    "report_times", [{8: (0, 15, 43)}, {8: (0, 5, 43)}, dict.fromkeys([*range(8, 15), 40], (0, 5))]
+)
+def test_late_reports_do_not_postpone_the_failure_of_a_lost_plane(cluster, report_times):
+    assert find_failed_satellites(cluster.context, range(8), report_times) == set(range(8))
+
+
+@pytest.mark.parametrize("satellites", [range(16), range(4, 13), [*range(15), 20, 21]])
+def test_silence_beyond_one_plane_is_an_outage(cluster, satellites):
+    assert not find_failed_satellites(cluster.context, satellites, {})
 
 
 def test_reports_of_activations_are_bounded_and_checked(tiny_model):

@@ -1,6 +1,7 @@
 """What a controller knows about stations and satellites from their reports."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable
 
 from orbitmesh.orbit.topology import Topology
@@ -90,7 +91,7 @@ class Fleet:
         self._new_reports.clear()
         if self._relay_stations:
             self.time += duration_s
-        if len(self._get_silent_satellites(OUTAGE_SILENCE_S)) > self._domain_size:
+        if self._count_outage_satellites() > self._domain_size:
             self._outage_time = self.time
         failed = frozenset(self._get_silent_satellites(SATELLITE_TIMEOUT_S))
         # After an outage, the last satellites need up to one report interval to be heard.
@@ -164,6 +165,17 @@ class Fleet:
             self._requested_polls.difference_update(satellites)
             station = self._relay_stations[self._poll_count % len(self._relay_stations)]
             self._network.send(station, PollSatellites(satellites))
+
+    def _count_outage_satellites(self) -> int:
+        """Omit a single lost failure domain, which would make one more late report look like an outage."""
+        silent = set(self._get_silent_satellites(OUTAGE_SILENCE_S))
+        if len(silent) <= self._domain_size:
+            return len(silent)
+        working_domains = {self._domains[satellite] for satellite in self._satellite_times.keys() - silent}
+        lost_counts = Counter(
+            self._domains[item] for item in silent if self._domains[item] not in working_domains
+        )
+        return len(silent) - (lost_counts.total() if len(lost_counts) == 1 else 0)
 
     def _get_silent_satellites(self, duration_s: float) -> list[int]:
         return [
