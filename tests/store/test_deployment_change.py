@@ -15,14 +15,18 @@ from orbitmesh.protocol.lane_records import (
     add_checksums,
     verify_values,
 )
-from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.common.plan_history import PlanHistory
 from orbitmesh.runtime.common.rollouts import MAX_MODEL_COUNT, is_rollout_pending
 from orbitmesh.runtime.host.model_files import ModelFiles
 from orbitmesh.runtime.host.state_directory import Manifest, StateDirectory
-from orbitmesh.runtime.launcher.store.deployment_change import has_first_model, transfer_operator_records
+from orbitmesh.runtime.launcher.store.deployment_change import (
+    has_first_model,
+    transfer_operator_records,
+    transfer_snapshot,
+)
 from orbitmesh.runtime.launcher.store.initialization import initialize_store
 from orbitmesh.runtime.launcher.store.restores import stage_restore
 from orbitmesh.scenario.loading import load_scenario
@@ -153,6 +157,25 @@ def test_first_model_of_a_released_record(model, previous_model, listed_models, 
     models = dict.fromkeys(listed_models, ModelEntry("", ""))
     rollout = Rollout("b637d5dfc805614d", model, previous_model, models=models)
     assert "".join(digest for digest in "abcdz" if has_first_model(rollout, digest)) == expected_first_models
+
+
+def transfer_released_record(deployment, listed_models):
+    """In listed_models, m is the --model of deployment. The last two are those of the last rollout."""
+    digests = [deployment.checkpoint.identity.weights_digest if key == "m" else key for key in listed_models]
+    models = dict.fromkeys(digests, ModelEntry("", ""))
+    rollout = Rollout("b637d5dfc805614d", digests[-1], digests[-2], models=models)
+    return transfer_snapshot(RolloutSnapshot(rollout, {}), deployment).rollout
+
+
+@pytest.mark.parametrize(("listed_models", "is_ambiguous"), [("mbc", False), ("mbcd", True), ("cd", True)])
+def test_ambiguous_released_record_continues_with_a_warning(deployment, caplog, listed_models, is_ambiguous):
+    assert transfer_released_record(deployment, listed_models).target_model == listed_models[-1]
+    assert ("cannot show whether --model has changed" in caplog.text) == is_ambiguous
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The record does not identify the first model")
+def test_model_that_an_earlier_release_deployed_first_serves_as_the_changed_model(deployment):
+    assert transfer_released_record(deployment, "amcd").target_model == FIRST_MODEL
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

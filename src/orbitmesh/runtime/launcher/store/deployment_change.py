@@ -37,6 +37,9 @@ from orbitmesh.store.interface import StoreClient
 
 logger = logging.getLogger(__name__)
 
+_UNLISTED_DIGEST = "unlisted"
+"""Stands for any model that a rebuilt or truncated list omits."""
+
 
 async def transfer_operator_records(store: StoreClient, deployment: Deployment) -> None:
     """Call before DEPLOYMENT_KEY names deployment. Hosts may race. Raises StoreUnavailableError."""
@@ -82,12 +85,21 @@ def transfer_snapshot(snapshot: RolloutSnapshot, deployment: Deployment) -> Roll
     rollout = snapshot.rollout
     if rollout.deployment in ("", deployment.get_id()):
         return snapshot
-    if not has_first_model(rollout, deployment.checkpoint.identity.weights_digest):
+    weights_digest = deployment.checkpoint.identity.weights_digest
+    if not has_first_model(rollout, weights_digest):
         logger.warning(
             "--model differs from that of the last rollout; serving %s on all lanes",
             deployment.checkpoint.config.name,
         )
         return RolloutSnapshot(Rollout(models=rollout.models), {})
+    if any(
+        has_first_model(rollout, digest) for digest in {*rollout.models, _UNLISTED_DIGEST} - {weights_digest}
+    ):
+        logger.warning(
+            "the rollout record of an earlier release cannot show whether --model has changed, so its last "
+            "rollout continues; if %s should serve instead, run `orbitmesh deploy` with that --model",
+            deployment.checkpoint.config.name,
+        )
     rollout = msgspec.structs.replace(rollout, deployment=deployment.get_id())
     can_continue = _can_continue_rollout(snapshot, deployment.initial_plan)
     return RolloutSnapshot(rollout, snapshot.lane_models if can_continue else {})
