@@ -1,11 +1,16 @@
 """A burst is one real payload, whose frames each have their own time, charge and loss draw."""
 
+import ctypes
 from array import array
 from itertools import pairwise
 from random import Random
 
+import numpy as np
 import pytest
 
+from orbitmesh.placement.bands.step_timing import FRAME_COUNT
+from orbitmesh.protocol.step_loan import LOAN_HEADER_DTYPE
+from orbitmesh.runtime.common.loan_bursts import reserve_next_burst
 from tests.support.probe_nodes import ProbeSimulation
 
 MILLISECOND_BYTES = 125_000 - 64 - 36
@@ -81,3 +86,50 @@ def test_frames_never_overlap_among_bursts_that_start_in_the_past_or_the_future(
     end_times = sorted(time for times in list_arrival_times(simulation) for time in times)
     assert len(end_times) == frame_count
     assert all(second - first > 0.001 - 1e-9 for first, second in pairwise(end_times))
+
+
+def reserve_late_burst(simulation, ready_times):
+    """Return the times at which the frames' last bits leave node 0, for a loan at the first ready time."""
+    links, frames = simulation.get_node(0).environment.links, np.full((2, FRAME_COUNT), -1.0)
+    frames[:, : len(ready_times)] = ready_times, [MILLISECOND_BYTES] * len(ready_times)
+    loans, offsets = np.zeros(1, LOAN_HEADER_DTYPE), np.empty(FRAME_COUNT)
+    loans[["burst_bytes", "metadata_bytes", "copy_count", "outbox"]] = (
+        offsets.nbytes,
+        36,
+        1,
+        frames.ctypes.data,
+    )
+    addresses = ctypes.addressof(links.counts), links.get_transmitter(1).address
+    arrival_time = reserve_next_burst(loans[0], *addresses, ready_times[0], True, 0.0, offsets.ctypes.data)
+    return list(
+        arrival_time - simulation.context.contact_plan.get_delay(0, 1, 0) - offsets[: len(ready_times)]
+    )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_late_bursts_use_only_the_idle_periods_between_earlier_frames(tiny_model, seed):
+    simulation, random = ProbeSimulation(tiny_model), Random(seed)
+    environment, end_times, past_count = simulation.get_node(0).environment, [], 0
+    environment.transmit_frame(1, b"q", MILLISECOND_BYTES + 35)
+    for _ in range(600):
+        simulation.run_until(simulation.now + random.uniform(0, 0.006))
+        environment.advance_time(simulation.now)
+        kind = random.choices(["late burst", "burst", "reserved", "queued"], [2, 1, 2, 12])[0]
+        if kind == "late burst":
+            ready_times = sorted(simulation.now + random.uniform(-0.08, 0.008) for _ in range(3))
+            times = reserve_late_burst(simulation, ready_times)
+            assert all(end > ready + 0.001 - 1e-9 for ready, end in zip(ready_times, times, strict=True))
+            end_times += times
+            past_count += times[-1] < simulation.now
+        elif kind == "burst":
+            reserve_burst(simulation, [simulation.now + random.uniform(-0.004, 0.008)])
+        elif kind == "reserved":
+            environment.reserve_frame(
+                1, b"r", MILLISECOND_BYTES + 35, simulation.now + random.uniform(0, 0.008)
+            )
+        else:
+            environment.transmit_frame(1, b"q", MILLISECOND_BYTES + 35)
+    simulation.run_until(10)
+    end_times += [time for times in list_arrival_times(simulation) for time in times]
+    assert past_count > 5 and min(end_times) > 0.001 - 1e-9
+    assert all(second - first > 0.001 - 1e-9 for first, second in pairwise(sorted(end_times)))

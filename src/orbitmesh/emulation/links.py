@@ -137,6 +137,7 @@ class Links:
             (transmitter.idle_time, transmitter.reserved_start_time, transmitter.reserved_end_time),
             start_time,
         ) = times
+        transmitter.history_start_time = max(transmitter.history_start_time, transmitter.reserved_end_time)
         end_times: list[float] = self._end_times.tolist()[: len(byte_counts)]
         end_time, is_complete, frame_count = -math.inf, True, 0
         for index in range(len(end_times)):
@@ -227,6 +228,8 @@ class Links:
     def _update_live_end(self, neighbor: int, transmitter: Transmitter) -> None:
         is_faulty = self.faults.is_isolated or neighbor in self.faults.dropped_sources
         is_live = neighbor in self._live_neighbors and not is_faulty
+        if transmitter.live_end_time == -math.inf:
+            transmitter.history_start_time = max(transmitter.history_start_time, self._clock.time)
         transmitter.live_end_time = self._next_change_time if is_live else -math.inf
 
     def _is_live_during(self, neighbor: int, start_time: float, end_time: float) -> bool:

@@ -21,6 +21,7 @@ from orbitmesh.pointers import view_memory
 DELAY_WINDOW_S: Final = 1.0
 """A link's delay is the larger of its values at the two ends of a window of this length."""
 DELAY_WINDOW_COUNT: Final = 16
+BUSY_PERIOD_COUNT: Final = 8
 
 
 class Transmitter(ctypes.Structure):
@@ -31,13 +32,18 @@ class Transmitter(ctypes.Structure):
         ("reserved_end_time", c_double),
         ("live_end_time", c_double),  # A frame that arrives before this time has a live link.
         ("address", c_int64),
+        # Since history_start_time the link has been live, sent no burst, and was busy only in these periods.
+        ("history_start_time", c_double),
+        ("last_period", c_int64),
+        ("busy_periods", c_double * 2 * BUSY_PERIOD_COUNT),  # A ring buffer of start and end times.
         ("delay_start_time", c_double),
         ("delays_s", c_double * DELAY_WINDOW_COUNT),  # For the frames that end in consecutive windows.
     )
 
     def __init__(self, seconds_per_byte: float) -> None:
         past = -math.inf
-        super().__init__(seconds_per_byte, past, math.inf, past, past, ctypes.addressof(self), past)
+        super().__init__(seconds_per_byte, past, math.inf, past, past, ctypes.addressof(self))
+        self.delay_start_time = past
 
 
 class LinkCounts(ctypes.Structure):
@@ -84,6 +90,28 @@ def get_cached_delay(transmitter: int, end_time: float) -> float:
     return get_link_delay(view_transmitter(transmitter), end_time)
 
 
+@compile_inline
+def _record_busy_period(link: Any, start_time: float, end_time: float) -> None:
+    periods, index = link.busy_periods, link.last_period
+    if start_time != periods[index, 1]:
+        index = link.last_period = (index + 1) % BUSY_PERIOD_COUNT
+        link.history_start_time = max(link.history_start_time, periods[index, 1])
+        periods[index, 0] = start_time
+    periods[index, 1] = end_time
+
+
+@compile_inline
+def find_idle_period(link: Any, ready_time: float, duration_s: float) -> float:
+    """Return the first time from ready_time at which the link is idle for duration_s. It may have passed."""
+    start_time, index = max(ready_time, link.history_start_time), 0
+    while index < BUSY_PERIOD_COUNT:
+        if link.busy_periods[index, 0] - duration_s < start_time < link.busy_periods[index, 1]:
+            start_time, index = link.busy_periods[index, 1], 0
+        else:
+            index += 1
+    return float(start_time)
+
+
 @compile_cached
 def queue_frame(transmitter: int, now: float, byte_count: int) -> float:
     """Put a frame before the reserved one if it fits, or else after it. Return its start time."""
@@ -93,6 +121,7 @@ def queue_frame(transmitter: int, now: float, byte_count: int) -> float:
         link.idle_time, link.reserved_start_time = max(link.idle_time, link.reserved_end_time), np.inf
     start_time: float = max(link.idle_time, now)
     link.idle_time = start_time + duration_s
+    _record_busy_period(link, start_time, link.idle_time)
     return start_time
 
 
@@ -113,6 +142,7 @@ def reserve_link(transmitter: int, ready_time: float, byte_count: int) -> float:
     start_time: float = max(link.idle_time, ready_time)
     link.reserved_start_time = start_time
     link.reserved_end_time = start_time + byte_count * link.seconds_per_byte
+    _record_busy_period(link, start_time, link.reserved_end_time)
     return start_time
 
 

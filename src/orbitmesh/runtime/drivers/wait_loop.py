@@ -2,6 +2,9 @@
 
 All processes share this code, and it touches a few kilobytes of their own memory. An interpreted event
 touches hundreds of objects, of which every process has a private copy (journal/step-loop.md).
+
+A lent pass holds the board, so its steps depend only on its shares. One from a late process keeps its
+arrival time, although this node may have run later events, and the pass catches up (journal/late-shares.md).
 """
 
 import select
@@ -38,7 +41,7 @@ from orbitmesh.runtime.drivers.loop_state import (
     send_buffer,
     view_loop,
 )
-from orbitmesh.runtime.host.lateness import record_lateness
+from orbitmesh.runtime.host.lateness import count_lateness, update_average_lateness
 from orbitmesh.runtime.transport.datagram_format import FRAME_KIND, MAX_FRAGMENT_BYTES, PASSIVE_FRAME_KIND
 from orbitmesh.runtime.transport.host_packets import view_transport
 from orbitmesh.runtime.transport.inbox_memory import (
@@ -80,10 +83,10 @@ def _find_first_frame(inbox: int) -> tuple[int, float, float]:
 
 
 @compile_cached
-def _send_outbox(address: int) -> bool:
+def _send_outbox(address: int, time: float) -> bool:
     """Send the loan's new shares, and return False at the first that the interpreter must send.
 
-    That one would lose a frame, outlast its link's state, or need several datagrams.
+    That one would lose a frame, outlast its link's state, or need several datagrams. time is the loan's.
     """
     loop = view_loop(address)
     loan, target = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0], loop.buffer + DATAGRAM_HEADER_BYTES
@@ -93,7 +96,9 @@ def _send_outbox(address: int) -> bool:
         if port_index < 0 or loan.burst_bytes > get_max_frame_bytes(list_ports(loop)[port_index]):
             return False
         port = list_ports(loop)[port_index]
-        arrival_time = reserve_next_burst(loan, loop.link_counts, port.transmitter, loop.time, 0.0, target)
+        arrival_time = reserve_next_burst(
+            loan, loop.link_counts, port.transmitter, time, time < loop.time, 0.0, target
+        )
         if arrival_time == np.inf:
             return False
         send_buffer(loop, port, FRAME_KIND, loan.burst_bytes, arrival_time)
@@ -106,7 +111,7 @@ def send_loan_shares(address: int, loan: int, lower: int, upper: int, now: float
     loop, header = view_loop(address), view_memory(loan, 1, LOAN_HEADER_DTYPE)[0]
     loop.loan, loop.loan_neighbors[0], loop.loan_neighbors[1], loop.time = loan, lower, upper, now
     sent_count = header.sent_count
-    _send_outbox(address)
+    _send_outbox(address, now)
     return int(header.sent_count - sent_count)
 
 
@@ -149,11 +154,23 @@ def _wait_for_timer(loop: Any) -> bool:
 
 
 @compile_inline
-def _is_burst(loop: Any, neighbor: int, frame: int, size: int) -> bool:
+def _is_burst(loop: Any, datagram: int) -> bool:
     loan = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0]
-    if not loop.loan or may_lose_frame(loop, neighbor):
+    if not loop.loan or may_lose_frame(loop, view_header(datagram).source):
         return False
+    frame, size = datagram + DATAGRAM_HEADER_BYTES, get_datagram_bytes(datagram) - DATAGRAM_HEADER_BYTES
     return bool(size == loan.burst_bytes and view_memory(frame, 1, np.uint8)[0] == loan.marker)
+
+
+@compile_inline
+def _run_pass(loop: Any, burst: int, time: float, present: float) -> int:
+    """Call the loan's function. The timeout of a step that starts late counts from the present."""
+    loan = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0]
+    previous_deadline = loan.deadline
+    status = call_function(loan.function, loop.loan, burst, time)
+    if loan.deadline != previous_deadline:
+        loan.deadline += present - time
+    return status
 
 
 @compile_inline
@@ -166,10 +183,6 @@ def _run_frame(address: int, datagram: int, time: float) -> tuple[int, int]:
     """Return the loan function's status or its equivalent, and the size of a payload for the node or 0."""
     loop = view_loop(address)
     frame, size = datagram + DATAGRAM_HEADER_BYTES, get_datagram_bytes(datagram) - DATAGRAM_HEADER_BYTES
-    if _is_burst(loop, view_header(datagram).source, frame, size):
-        return call_function(
-            view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0].function, loop.loan, frame, time
-        ), 0
     result = handle_frame(address, view_header(datagram).source, frame, size, time)
     if result == FRAME_REJECTED:
         return REJECT, 0
@@ -222,12 +235,19 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
             return TIMER_DUE
         is_frame = frame_time == event_time != loop.deadline
         is_passive = is_frame and view_header(datagram).kind == PASSIVE_FRAME_KIND
-        time = max(loop.time, event_time)
+        is_pass = _is_burst(loop, datagram) if is_frame else loop.loan != 0 and event_time != loop.deadline
+        time = max(resume_time if is_pass else loop.time, event_time)
         lateness_s = present - max(due_time, resume_time)  # Negative within the event's slack.
-        is_paused, status, payload_bytes = lateness_s > loop.pause_threshold_s, CONTINUE, 0
+        host_delay_s = lateness_s - max(loop.time - time, 0.0)  # Without the backlog of a late pass.
+        is_paused, status, payload_bytes = host_delay_s > loop.pause_threshold_s, CONTINUE, 0
         if is_frame:
             size = get_datagram_bytes(datagram)
-            status, payload_bytes = (REJECT, 0) if is_paused else _run_frame(address, datagram, time)
+            if is_paused:
+                status = REJECT
+            elif is_pass:
+                status = _run_pass(loop, datagram + DATAGRAM_HEADER_BYTES, time, present)
+            else:
+                status, payload_bytes = _run_frame(address, datagram, time)
             if status == REJECT:
                 copy_memory(loop.buffer, datagram, size)
             release_slots(loop.inbox, 1 << slot)
@@ -248,11 +268,14 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
         elif loop.stop_loan:
             status = call_stop_loan(loop.stop_loan, 0, 0, time)
         else:
-            status = call_function(loan.function, loop.loan, 0, time)
-        loop.time = time
+            status = _run_pass(loop, 0, time, present)
+        loop.time = max(loop.time, time)
         if lateness_s >= 0:
-            loop.lateness_s = record_lateness(loop.lateness_counts, loop.lateness_s, lateness_s)
-        is_sent = _send_outbox(address) if loop.loan else not loop.stop_loan or _send_stop_output(address)
+            count_lateness(loop.lateness_counts, lateness_s)
+            loop.lateness_s = update_average_lateness(loop.lateness_s, max(host_delay_s, 0.0))
+        is_sent = (
+            _send_outbox(address, time) if loop.loan else not loop.stop_loan or _send_stop_output(address)
+        )
         if loop.payload_source >= 0 or not is_sent or status != CONTINUE:
             loop.limit_time = _get_limit_time(loop)
             return payload_bytes or TIMER_DUE

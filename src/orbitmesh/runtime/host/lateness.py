@@ -29,10 +29,20 @@ def find_lateness_bin(lateness_s: float) -> int:
 
 
 @compile_cached
+def count_lateness(histogram_address: int, lateness_s: float) -> None:
+    view_memory(histogram_address, BIN_COUNT, np.int64)[find_lateness_bin(lateness_s)] += 1
+
+
+@compile_cached
+def update_average_lateness(average_s: float, lateness_s: float) -> float:
+    return average_s + LATENESS_WEIGHT * (min(lateness_s, MAX_LATENESS_SAMPLE_S) - average_s)
+
+
+@compile_cached
 def record_lateness(histogram_address: int, average_s: float, lateness_s: float) -> float:
     """Count an event, and return the new moving average."""
-    view_memory(histogram_address, BIN_COUNT, np.int64)[find_lateness_bin(lateness_s)] += 1
-    return average_s + LATENESS_WEIGHT * (min(lateness_s, MAX_LATENESS_SAMPLE_S) - average_s)
+    count_lateness(histogram_address, lateness_s)
+    return update_average_lateness(average_s, lateness_s)
 
 
 def get_percentile_ms(histogram: Histogram, share: float) -> float:

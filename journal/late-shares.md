@@ -1,0 +1,35 @@
+# Shares that a late process sends
+
+## Problem
+
+The scheduler forecasts a p99 of 525 ms for the main job's lanes, and real processes gave 555. [Earlier work](token-tail.md) had looked for the difference in slides, detours and the way to the station.
+I compared each gap with its *level*, the median of seven gaps, by the time since the last snapshot. One run each, at 61c5795:
+
+| Excess over the level, p50 / p90 (ms) | Tokens across a snapshot | From 2 s after it |
+| --- | --- | --- |
+| Simulated, 25 to 36 s of a ramp of 50 s, without a change of group | 0 / 3 in the lane | 0 / 2 in the lane |
+| Real processes on 23 cores of a busy machine, 100 to 250 s | 21 / 70 | 0 / 9 |
+
+Those tokens are 6% of all, and were 72% of the slowest 1%. The next token was not earlier, so the lanes had lost the time for good. A sample of the run queue showed the cause: at a snapshot, the runnable processes
+rose from 170 to 780 for about 60 ms.
+
+An event runs at its scheduled time, so lateness should not accumulate. But a member that waits for a share keeps relaying, about 100 frames per second, and each frame advances its clock.
+A share that the other process sent late was then timed from that clock. A late member also found its next share's timeout already expired, which cost a request and advanced its clock again.
+
+## The change
+
+A lent pass holds the board, so no other event of its satellite changes when its steps can run. The wait loop now gives it each share's own arrival time, and the pass catches up at the host's speed.
+
+- **The link is still exclusive.** A transmitter keeps its last eight busy periods, and a late burst's frames use only the idle periods between them. Anything older, and the time before the link came up, counts as busy.
+- **A step's timeout counts from the present,** so a pass that catches up requests no shares.
+- **The interpreter's clock never goes back.** A stage that ends during a stall is handed off at the node's time, and that delay remains. So the backlog is at most one stage, and a saturated host still slows its lanes.
+- **The reported lateness includes the backlog,** so it is higher than before for the same host. The average that paces prefill and admission omits it.
+
+No simulated time changes. In `test_late_shares.py`, a stall of 20 ms inside a stage now ends the stage at the time of an undisturbed one.
+
+## Not built
+
+| Option | Why not |
+| --- | --- |
+| A member runs no later event until the share arrives | Token reports that it relays would wait for an unrelated process, and for a dead one until the timeout |
+| Handoffs in the past | The link layer's timers, the pass queue and the board would all need a second clock, for 3 of a token's 67 exchanges |
