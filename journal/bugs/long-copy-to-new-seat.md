@@ -19,6 +19,19 @@ But a satellite's rows count only once per token, so a loop of restarts still en
 
 **The independent test of this fix** got no wrong token in 33 single prompts and a load with 36 faults. It left three leads:
 
-- By the code, a prompt that keeps losing its seat counts one copy per satellite as progress, which delays its error. A stream with a token still has its connection's deadline.
+- A prompt that kept losing its seat counted one copy per satellite as progress. That is fixed below.
 - Two prompts had neither a token nor an error after 70 s of continuous faults. Whether they were advancing is unknown.
 - A partition into halves, each with every ring and a station, ended a prompt of 300 tokens with `generation_stalled` in 3 of 3 runs, and in 2 of 3 before the fix.
+
+## A prompt that kept losing its slot got no error
+
+**Simulated,** on 16 bands at 10 Mbit/s, with a cached prompt of 500 tokens whose slot was closed every 4 s. It went through 14 slots, and had neither a token nor an error for 82 s. Only the number of satellites bounded that.
+
+**Fix.** The station counts the distinct members that have copied rows since the last token, once none remained to be computed. Beyond those of four slots, copies are no progress, and the error follows within 8.5 s.
+Members, and not slots, are counted, so that a lane that keeps sliding away from its copy ends too. Slots that change during a prefill cost nothing.
+
+**Not chosen.** A shared maximum for all later slots would end the single change of slot that this file began with.
+
+**Cost.** The prompt above would have got its token after the last loss, and now needs a retry.
+
+**Test.** `test_prompt_that_keeps_losing_its_slot_gets_an_error` in `tests/bands/test_blocked_seats.py`.

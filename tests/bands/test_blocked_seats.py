@@ -10,6 +10,7 @@ from orbitmesh.protocol.holder_messages import RowsHeld
 from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
+from orbitmesh.protocol.timeouts import PROMISED_GAP_S
 from orbitmesh.satellite.kv.row_transfer import RowTransfers
 from orbitmesh.station.bands.kv import replica_set
 from orbitmesh.station.bands.scheduler import lane_allocator
@@ -160,3 +161,27 @@ def test_long_copy_to_a_new_seat_is_progress(tiny_model, monkeypatch):
     monkeypatch.setattr(StreamMover, "_has_unusable_slot", has_unusable_slot)
     open_stream(cluster, token_ids, 1, return_trace=False).check_reply()
     assert lost_bands
+
+
+@pytest.mark.usefixtures("ignore_holders")
+def test_prompt_that_keeps_losing_its_slot_gets_an_error(tiny_model, monkeypatch):
+    """Each slot is lost after 4 s of a copy that takes over 8.5 s, and the next one has other satellites."""
+    cluster = start_mesh(
+        tiny_model, None, *BANDS, "constellation.satellites_per_plane=20", "links.rate_mbit_s=10"
+    )
+    token_ids, lost_bands = create_token_ids(500), set()
+    open_stream(cluster, token_ids, 1, return_trace=False).check_reply()
+    cluster.run_for(20)
+
+    def has_unusable_slot(mover, stream, _route_delays):
+        if cluster.now < start_time + 4 * (len(lost_bands) + 1):
+            return False
+        lost_bands.add(stream.lane.band)
+        monkeypatch.setattr(mover._cell, "closed_bands", lost_bands)
+        return True
+
+    monkeypatch.setattr(StreamMover, "_has_unusable_slot", has_unusable_slot)
+    start_time, stream = cluster.now, open_stream(cluster, token_ids, 1, return_trace=False)
+    stream.wait_for_end(4 * replica_set.MAX_COPY_COUNT + PROMISED_GAP_S)
+    assert (stream.tokens, stream.error.code) == ([], "generation_stalled")
+    assert len(lost_bands) >= replica_set.MAX_COPY_COUNT

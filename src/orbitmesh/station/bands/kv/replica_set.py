@@ -26,6 +26,8 @@ MAX_SOURCE_COUNT = 3
 """A stream tries this many cached prefixes. Each that fails delays it."""
 MAX_REPLAY_COUNT = 8
 """Up to this many lost rows of the reply are decoded again. A prefill would first copy all the others."""
+MAX_COPY_COUNT = 4
+"""Until the next token, copies are progress for the members of this many slots, and repeated work after."""
 REPLICA_TIMEOUT_S = PREFILL_STALL_S - RETRY_INTERVAL_S / 2
 """For this long, a replica that is not reported as lost may be silent. Routes still cross a lost region."""
 
@@ -48,6 +50,9 @@ class KvReplicaSet:
         self._has_run = False
         self._lane: LaneHolders
         self._members: Collection[int] = ()
+        self._copy_position = 0
+        self._copying_members: set[int] = set()
+        """The members of any slot that have copied a complete source for the token at _copy_position."""
         self._failed_stream_ids = {owner.stream_id}
         """The streams that are no source of a prefix."""
         digests = list_prefix_digests(owner.request, owner.request.prompt_token_ids, SEGMENT_ROW_COUNT)
@@ -216,8 +221,13 @@ class KvReplicaSet:
             return
         if self._lane.progress.record_count(satellite, reply.total_row_count):
             self._owner.record_activity()
+        if self._copy_position != len(self._owner.token_ids):
+            self._copy_position, self._copying_members = len(self._owner.token_ids), set()
+        if reply.total_row_count and satellite in self._members and not self.count_missing_rows():
+            self._copying_members.add(satellite)
         # A long copy to a new slot outlasts the progress timeout. Each satellite's rows count only once.
-        self._owner.record_progress(("holder", satellite), reply.total_row_count)
+        if len(self._copying_members) <= MAX_COPY_COUNT * len(self._members):
+            self._owner.record_progress(("holder", satellite), reply.total_row_count)
 
     def report_rejection(self, satellite: int, reply: RunRejected) -> None:
         """A satellite without memory for this stream still serves the others."""
