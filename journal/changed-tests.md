@@ -351,3 +351,8 @@ A fourth test failed after 857b60c, which seats no stream beyond the slots of th
 
 The lead, who wrote none of them, then read these three changes and 7c51854, and accepts all but one without reserve. **The backlog's replacement is weaker in one respect:** no test now requires a refusal after a short calm.
 One attempt to restore that, with a tenth prompt, failed: the request was still admitted. It was not diagnosed or committed.
+
+## Bands that can serve nothing
+
+`test_bands_admit_nothing_if_a_token_needs_more_link_time_than_the_gap_timeout` and `test_refusal_of_an_idle_cluster_names_the_link_rate` required that such a cluster refuses a request and names the link rate.
+It [no longer starts](bugs/311-admission-limits.md#a-token-that-needs-most-of-the-gap-timeout-open). One test with the same scenario requires that, and the same name in the error. Nobody but its author has read this change.

@@ -30,5 +30,5 @@ overload, which caused the remaining error. At 1 Gbit/s the `mesh` and `pipeline
 ## Bands
 
 On a band, a layer takes at least the time in which a member sends its shares. A band seats as many streams as send one layer each in 0.67 s, and at least one.
-With the stand-in that is 3 at 2 Mbit/s and about 1,700 at 1 Gbit/s (calculated). At 1 Mbit/s a token needs over 8 s of link time, and every request is refused.
+With the stand-in that is 3 at 2 Mbit/s and about 1,700 at 1 Gbit/s (calculated). At 1 Mbit/s a token needs over 8 s of link time, and the start is refused.
 At 2 Mbit/s it needs 5.8 s, and admitted streams can get `generation_stalled`.

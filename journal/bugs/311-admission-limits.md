@@ -44,7 +44,7 @@ A limit by a whole token's link time would have refused 20 of the 24 streams tha
 
 **Cost.** The limit is cautious: at 3 Mbit/s it is 5 per band, and 6 had no error. On `lumara` and `lumara-4x` it is about 1,700, and a layer's link time is 0.6 ms of at least 9 ms (calculated).
 
-**Tests.** `test_band_on_slow_links_restarts_no_pass`, `test_bands_refuse_the_streams_that_their_links_cannot_carry`, `test_bands_admit_nothing_if_a_token_needs_more_link_time_than_the_gap_timeout`
+**Tests.** `test_band_on_slow_links_restarts_no_pass`, `test_bands_refuse_the_streams_that_their_links_cannot_carry`, `test_bands_do_not_start_if_a_token_needs_more_link_time_than_the_gap_timeout`
 and `test_copy_to_the_members_is_progress_after_a_mirror_is_replaced` fail without the fixes.
 
 ## A copy that is slower than its lane slides (open)
@@ -59,7 +59,7 @@ Starting on the holders that have the rows needs a scheduler that knows them bef
 **Found by** the independent test of the stream limit, with the 32-layer stand-in on `small`.
 
 At 1 Mbit/s, an idle cluster refused its only request with "Every lane is at capacity". The documented limit of 1 held only for the tests' 4 layers: 32 need over 8 s of link time per token, so the refusal is right.
-It is now immediate, and names the link rate. `test_refusal_of_an_idle_cluster_names_the_link_rate` fails without that. `/health` is still 200.
+A first fix made it immediate and named the link rate, but `/health` stayed 200. Such a cluster can never serve, so `up` and `simulate` now exit with that cause, and the stations' check is gone.
 
 At 2 Mbit/s, a token needs 5.8 s alone, and 4 of 12 admitted streams got `generation_stalled`. The limit leaves no margin for other streams' tokens, prefills and copies.
 A lower limit does not suffice, because 1 of only 4 streams on 4 bands stalls in the simulator. Refusing every request at that rate would also refuse the 8 that finished, so it was not built.

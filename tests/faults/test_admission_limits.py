@@ -2,6 +2,7 @@
 
 import pytest
 
+from orbitmesh.errors import UsageError
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import BANDS, start_mesh
 
@@ -56,17 +57,9 @@ def test_bands_refuse_the_streams_that_their_links_cannot_carry(tiny_model, rate
     open_stream(cluster, create_token_ids(3), 2).check_reply()
 
 
-def test_bands_admit_nothing_if_a_token_needs_more_link_time_than_the_gap_timeout(tiny_model):
-    cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=0.18")
-    stream = open_stream(cluster, create_token_ids(1), 2)
-    stream.wait_for_end()
-    assert (stream.stream_id, stream.error.code) == (None, "overloaded")
-
-
-def test_refusal_of_an_idle_cluster_names_the_link_rate(tiny_model):
-    stream = open_stream(start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=0.18"), [500], 2)
-    stream.wait_for_end()
-    assert "links.rate_mbit_s" in stream.error.message
+def test_bands_do_not_start_if_a_token_needs_more_link_time_than_the_gap_timeout(tiny_model):
+    with pytest.raises(UsageError, match=r"links\.rate_mbit_s = 0\.18 is too low for bands"):
+        start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=0.18")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The limit has no margin for other streams")

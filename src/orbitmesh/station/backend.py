@@ -7,7 +7,7 @@ from typing import Any, ClassVar, Protocol
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.streams import StreamError, StreamRequest
+from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
@@ -39,10 +39,6 @@ class GenerationBackend(Protocol):
     generation_type: ClassVar[type[GenerationBase]]
 
     def __init__(self, services: StationServices) -> None: ...
-
-    @staticmethod
-    def find_scenario_error(context: NodeContext) -> StreamError | None:
-        """Return the error for every generation, if the layout cannot serve any in context.scenario."""
 
     @property
     def max_row_count(self) -> int:

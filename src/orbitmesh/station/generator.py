@@ -225,9 +225,6 @@ class Generator:
             return True
         if backend and generation.refuse_if_oversized(backend.max_row_count):
             return True
-        if error := self._backend_type.find_scenario_error(self._services.context):
-            generation.fail(error)
-            return True
         if backend and self._outage.must_delegate:
             self._admission.record_delegation(generation)
             generation.fail(NO_LINK)

@@ -24,6 +24,7 @@ from orbitmesh.placement.planner import create_plan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Disk, Environment, Node
 from orbitmesh.protocol.rollouts import RolloutSnapshot
+from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.satellite.bands.decode.pass_memory import StepKernels
 from orbitmesh.satellite.bands.node import BandSatellite
@@ -33,7 +34,7 @@ from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.station.bands.prefill.layout_search import compile_layout_search
-from orbitmesh.station.bands.scheduler.band_lanes import compile_searches
+from orbitmesh.station.bands.scheduler.band_lanes import compile_searches, get_stream_limit
 from orbitmesh.station.bands.scheduler.node import SchedulerNode
 from orbitmesh.station.node import Station
 
@@ -147,6 +148,12 @@ def _derive_band_blocks(checkpoint: Checkpoint) -> FloatArray:
 def _prepare_bands(context: NodeContext, plan: Plan, previews: FloatArray) -> NodeContext:
     """Derive and compile what the nodes of bands share, so that none of them does it by itself."""
     group_model = create_group_model(plan, context.scenario, context.contact_plan, context.costs)
+    if not get_stream_limit(group_model):
+        raise UsageError(
+            f"links.rate_mbit_s = {context.scenario.links.rate_mbit_s:g} is too low for bands: a token needs "
+            f"{group_model.get_token_link_time():.1f} s of link time, and the gap timeout is "
+            f'{GAP_TIMEOUT_S:g} s; raise the rate, or set service.layout = "lanes"'
+        )
     context = replace(context, group_model=group_model, previews=previews)
     StepKernels(context)
     compile_searches(group_model)

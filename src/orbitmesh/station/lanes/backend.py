@@ -4,8 +4,7 @@ from collections import deque
 from collections.abc import Callable, Set
 from typing import Any, ClassVar
 
-from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.streams import StreamError, StreamRequest
+from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lanes.generation import LaneGeneration, LaneServices
@@ -40,10 +39,6 @@ class LaneBackend:
             services.count_event,
         )
         self._running: deque[LaneGeneration] = deque()
-
-    @staticmethod
-    def find_scenario_error(context: NodeContext) -> StreamError | None:
-        return None
 
     @property
     def max_row_count(self) -> int:

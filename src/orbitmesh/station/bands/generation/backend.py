@@ -6,10 +6,9 @@ from collections.abc import Callable, Sequence, Set
 from statistics import fmean
 from typing import Any, ClassVar
 
-from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements
-from orbitmesh.protocol.streams import StreamError, StreamRequest
+from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.cell_chooser import CellChooser
@@ -18,7 +17,6 @@ from orbitmesh.station.bands.generation.generation import BandGeneration
 from orbitmesh.station.bands.kv.prefix_spread import PrefixSpread, get_spread_limit
 from orbitmesh.station.bands.prefill.running_prefills import RunningPrefills
 from orbitmesh.station.bands.run_directory import RunDirectory
-from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
 from orbitmesh.station.bands.scheduler.cell_hosts import CellHosts, describe_schedulers
 from orbitmesh.station.bands.scheduler.row_budget import get_row_limit
 from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S, get_batch_delay
@@ -31,11 +29,6 @@ MOVE_INTERVAL_S = 2.0
 """A stream changes its cell at most this often, because the offers that it follows may be out of date."""
 MIN_PRIORITY_OFFER = 8
 """This many priority requests of a key may wait at the schedulers, whatever those have offered."""
-SLOW_LINKS_ERROR = StreamError(
-    "overloaded",
-    "The links are too slow for bands: one token's link time exceeds the gap timeout. "
-    'The operator must raise links.rate_mbit_s or set service.layout = "lanes".',
-)
 
 
 class BandBackend:
@@ -72,11 +65,6 @@ class BandBackend:
         self._hold_end_time = -math.inf
         network.subscribe(Placements, self._handle_placements)
         network.subscribe(CompleteListRequest, self._handle_list_request)
-
-    @staticmethod
-    def find_scenario_error(context: NodeContext) -> StreamError | None:
-        assert context.group_model is not None
-        return None if get_stream_limit(context.group_model) else SLOW_LINKS_ERROR
 
     def spread_prefix(self, request: StreamRequest, handle_end: Callable[[], None]) -> PrefixSpread | None:
         match = self._services.prefixes.find_prefix(request, request.prompt_token_ids, bool)
