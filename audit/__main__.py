@@ -8,9 +8,12 @@ import aiohttp
 import msgspec
 import typer
 
+from audit.client import ACCOUNTS, get_api_key
 from audit.cluster import Cluster
 from audit.orders import list_missing_cases
+from audit.profiles import PROFILES, ProfileName
 from audit.records import Record, Stream
+from audit.reference import add_reference_outputs
 from audit.report import MAX_EXAMPLE_COUNT, print_report
 from audit.run import AuditRun
 from audit.upgrade import find_upgrade_errors, resume_streams, write_streams
@@ -36,6 +39,19 @@ def read_record(output_directory: Path) -> Record:
     return msgspec.json.decode((output_directory / RECORD_NAME).read_bytes(), type=Record)
 
 
+def write_record(output_directory: Path, record: Record) -> None:
+    temporary_path = output_directory / f"{RECORD_NAME}.tmp"
+    temporary_path.write_bytes(msgspec.json.encode(record))
+    temporary_path.replace(output_directory / RECORD_NAME)
+
+
+def write_api_keys(output_directory: Path) -> Path:
+    path = output_directory / "keys.toml"
+    entry = '[[keys]]\nname = "{}"\nkey = "{}"\nallow_priority = true\n'
+    path.write_text("".join(entry.format(account, get_api_key(account)) for account in ACCOUNTS))
+    return path
+
+
 def create_session() -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0, force_close=True),
@@ -52,6 +68,11 @@ def list_arguments(scenario: str, store: Store, port: int, overrides: list[str])
 def run_audit(
     scenario: str,
     output_directory: OutputDirectory,
+    profile: Annotated[ProfileName, typer.Option(help="The load and the faults.")] = "short",
+    duration: Annotated[
+        float | None, typer.Option(min=30, help="Scale the profile to these seconds.")
+    ] = None,
+    hosts: Annotated[int, typer.Option(min=1, help="Launchers, with consecutive admin ports.")] = 1,
     sessions: int = 300,
     seed: int = 0,
     store: Store = "etcd",
@@ -60,26 +81,36 @@ def run_audit(
         list[str] | None, typer.Option("--restart-set", help="A further --set for the restart: a new epoch.")
     ] = None,
     disk_rounds: Annotated[int, typer.Option(help="Rounds of damaged disks, as the only faults.")] = 0,
+    model: Annotated[
+        Path | None, typer.Option(exists=True, resolve_path=True, help="A variant of the stand-in.")
+    ] = None,
     deploy: Annotated[
         Path | None, typer.Option(exists=True, resolve_path=True, help="A model to roll out during the run.")
     ] = None,
     port: int = 8000,
     admin_port: int = 8080,
 ) -> None:
-    """Start SCENARIO, record its clients under faults for about 5 minutes, and check the record."""
+    """Start SCENARIO, record its clients under faults, restart it, and check the record."""
     if deploy and restart_overrides:
         raise typer.BadParameter("a restart with other settings ends a rollout", param_hint="--deploy")
+    if profile == "fleet" and (hosts < 3 or store != "etcd"):
+        raise typer.BadParameter("fleet needs --store etcd and --hosts of at least 3", param_hint="--profile")
+    if disk_rounds and hosts > 1:
+        raise typer.BadParameter("disk rounds need --hosts 1", param_hint="--disk-rounds")
+    scaled_profile = PROFILES[profile].scale_duration(duration or PROFILES[profile].duration_s)
     create_output_directory(output_directory)
 
     async def record_run() -> None:
         async with create_session() as session:
             arguments = list_arguments(scenario, store, port, [f"emulation.seed={seed}", *(overrides or ())])
-            cluster = Cluster(session, output_directory, admin_port, arguments)
-            run = AuditRun(session, cluster, seed, disk_rounds)
+            arguments.append(f"--api-keys={write_api_keys(output_directory)}")
+            arguments += [f"--model={model}"] if model else []
+            cluster = Cluster(session, output_directory, admin_port, arguments, hosts)
+            run = AuditRun(session, cluster, scaled_profile, seed, disk_rounds)
             try:
                 await run.run_phases(sessions, restart_overrides or [], deploy)
             finally:
-                (output_directory / RECORD_NAME).write_bytes(msgspec.json.encode(run.record))
+                write_record(output_directory, run.record)
 
     asyncio.run(record_run())
     check_record(output_directory)
@@ -125,8 +156,12 @@ def check_upgrade(
 
 @app.command("check")
 def check_record(output_directory: Path) -> None:
-    """Check the record of an earlier run. The exit status is 1 if a check fails."""
-    raise typer.Exit(0 if print_report(read_record(output_directory)) else 1)
+    """Add missing reference output to a record, and check it. The exit status is 1 if a check fails."""
+    record = read_record(output_directory)
+    if any(stream.count_tokens() > len(stream.expected) for stream in record.streams):
+        asyncio.run(add_reference_outputs(record.model_sources, record.streams))
+        write_record(output_directory, record)
+    raise typer.Exit(0 if print_report(record) else 1)
 
 
 @app.command("coverage")

@@ -6,7 +6,7 @@ from itertools import pairwise, takewhile
 import msgspec
 
 from audit.client import HEADER_TIMEOUT_S, SILENCE_TIMEOUT_S
-from audit.cluster import EXIT_TIMEOUT_S
+from audit.rates import get_steady_quantiles, get_token_rate, list_arrival_times
 from audit.records import Connection, Record, Stream, Token
 from audit.sampling import Report
 from audit.traces import TraceChecker
@@ -15,6 +15,8 @@ MAX_GAP_S = 10.0
 MAX_LEADERLESS_S = 15.0
 MAX_RESTART_S = 10.0
 STATUS_DELAY_S = 2.0
+MAX_SLOWDOWN = 1.5
+EXPOSURE_WINDOW_S = 15.0
 
 Check = Callable[[Record], Iterator[str]]
 
@@ -119,7 +121,7 @@ def check_epoch_change(record: Record) -> Iterator[str]:
 def check_no_truncation(record: Record) -> Iterator[str]:
     """A response ends with an error, or with [DONE] after max_tokens tokens or a DELETE."""
     for stream, connection in record.iterate_connections():
-        is_deleted = connection.finish_reason == "cancelled" and stream.list_connections("delete")
+        is_deleted = connection.finish_reason == "cancelled" and stream.list_connections("delete", "close")
         is_complete = is_deleted or connection.end_index == stream.body["max_tokens"]
         if connection.ending == "truncated" or (connection.ending == "done" and not is_complete):
             yield f"{_describe(record, stream, connection)} ended after {connection.end_index} tokens"
@@ -145,7 +147,7 @@ def check_responsiveness(record: Record) -> Iterator[str]:
         if connection.ending == "silent":
             start_s = end_s - (SILENCE_TIMEOUT_S if connection.accepted_s else HEADER_TIMEOUT_S)
             is_explained = _has_station_fault(record, connection, "pause", start_s, end_s)
-        elif connection.ending == "broken" and not record.killed_s < end_s < record.killed_s + EXIT_TIMEOUT_S:
+        elif connection.ending == "broken" and not record.killed_s < end_s <= record.stopped_s:
             is_explained = _has_station_fault(record, connection, "kill", end_s - MAX_RESTART_S, end_s)
         else:
             continue
@@ -155,7 +157,9 @@ def check_responsiveness(record: Record) -> Iterator[str]:
 
 def check_prefill_timeout(record: Record) -> Iterator[str]:
     """A connection that is open when all satellites are lost ends in an error within 10 s."""
-    assert record.outage
+    if record.outage is None:
+        yield "the run ended before the outage"
+        return
     for stream, connection in record.iterate_connections():
         if connection.accepted_s and connection.accepted_s < record.outage.start_s < connection.ended_s:
             delay_s = connection.ended_s - record.outage.start_s
@@ -166,7 +170,7 @@ def check_prefill_timeout(record: Record) -> Iterator[str]:
 def check_errors(record: Record) -> Iterator[str]:
     """A refusal is a 429 or 503 with Retry-After. Errors are complete, and none reports a defect."""
     for stream, connection in record.iterate_connections():
-        expected_status = {"conflict": 422, "delete": 200}.get(connection.purpose)
+        expected_status = {"conflict": 422, "delete": 200, "close": 200}.get(connection.purpose)
         if connection.error.get("code") == "model_changed":
             if not _is_retired(record, stream, connection):
                 yield f"{_describe(record, stream, connection)} has a model that is still served"
@@ -196,11 +200,13 @@ def check_idempotency(record: Record) -> Iterator[str]:
 def check_deletion(record: Record) -> Iterator[str]:
     """After a successful DELETE, every reading ends at the same token."""
     for stream in record.streams:
-        deleted_s = [item.ended_s for item in stream.list_connections("delete") if item.status == 200]
+        deleted_s = [
+            item.ended_s for item in stream.list_connections("delete", "close") if item.status == 200
+        ]
         if not deleted_s:
             continue
         counts = {item.end_index for item in stream.connections if item.ending == "done"}
-        if len(counts) > 1 or (counts and stream.count_tokens("read", "replay") > max(counts)):
+        if len(counts) > 1 or (counts and stream.count_tokens() > max(counts)):
             yield f"{stream.key}: its readings end after {sorted(counts)} tokens, or continue beyond them"
         for connection in stream.list_connections("read", "replay"):
             if any(token.time_s > deleted_s[0] + MAX_GAP_S for token in stream.list_new_tokens(connection)):
@@ -266,6 +272,60 @@ def check_process_exit(record: Record) -> Iterator[str]:
     return (f"process {pid} outlived the launcher" for pid in record.surviving_pids)
 
 
+def check_tiers(record: Record) -> Iterator[str]:
+    """Every chunk repeats the request's service_tier, and no priority stream loses its seat to a tier."""
+    for stream, connection in record.iterate_connections():
+        if tiers := {token.service_tier for token in connection.tokens} - {stream.service_tier}:
+            yield f"{_describe(record, stream, connection)} has the tiers {tiers}, not {stream.service_tier}"
+        if connection.is_preempted and stream.service_tier == "priority":
+            yield f"{_describe(record, stream, connection)} was preempted at the priority tier"
+
+
+def check_completion(record: Record) -> Iterator[str]:
+    """Once no new request arrives, every stream whose client retries finishes, also after a preemption."""
+    for stream in record.streams if record.finish_deadline_s is not None else ():
+        if stream.key.startswith("turn") and not _has_done(stream.list_connections("read")):
+            yield f"{stream.key}: it is unfinished at the tier {stream.service_tier}"
+
+
+def check_usage(record: Record) -> Iterator[str]:
+    """GET /usage counts each saved token once, and a request and its prompt with its first token."""
+    for account in sorted({stream.account for stream in record.streams}) if record.usage is not None else ():
+        streams = [item for item in record.streams if item.account == account and item.count_tokens()]
+        expected = {
+            "requests": len(streams),
+            "prompt_tokens": sum(len(stream.prompt_token_ids) for stream in streams),
+            "completion_tokens": sum(stream.count_tokens() for stream in streams),
+        }
+        entry = next((item for item in record.usage or () if item["name"] == account), {})
+        if (reported := {field: entry.get(field, 0) for field in expected}) != expected:
+            yield f"{account}: the clients counted {expected}, and GET /usage has {reported}"
+
+
+def check_slowdown(record: Record) -> Iterator[str]:
+    """Between the ramp and the first fault, the p99 time between tokens is within 1.5 times the median.
+
+    The median token meets no failed link, so it is a lower estimate of the p99 without link failures. A
+    higher ratio is therefore inconclusive, and only `orbitmesh verify --baseline` can show a violation.
+    """
+    if (quantiles_s := get_steady_quantiles(record)) is None:
+        yield "too few tokens arrived between the ramp and the first fault"
+    elif quantiles_s[1] > MAX_SLOWDOWN * quantiles_s[0]:
+        yield f"the p99 is {quantiles_s[1] / quantiles_s[0]:.2f} times the median"
+
+
+def check_run(record: Record) -> Iterator[str]:
+    """The run itself is valid: each step succeeded, and new tokens arrived before each scheduled fault."""
+    yield from record.run_errors
+    times_s = list_arrival_times(record)
+    for fault in record.faults if not record.disk_rounds else ():
+        is_after_load = fault.start_s > (record.finish_deadline_s or record.killed_s)
+        if not is_after_load and not get_token_rate(
+            times_s, fault.start_s - EXPOSURE_WINDOW_S, fault.start_s
+        ):
+            yield f"no token arrived before {fault.name} at {fault.start_s - record.started_s:.0f} s"
+
+
 CHECKS: list[Check] = [
     check_reference_output,
     check_single_model,
@@ -288,7 +348,14 @@ CHECKS: list[Check] = [
     check_disk_recovery,
     check_stale_store,
     check_process_exit,
+    check_tiers,
+    check_completion,
+    check_usage,
+    check_slowdown,
+    check_run,
 ]
+INCONCLUSIVE_CHECKS = (check_slowdown,)
+"""A result of these checks is no violation, and does not fail the audit."""
 
 
 def _has_done(connections: list[Connection]) -> bool:

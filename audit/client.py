@@ -14,9 +14,14 @@ from audit.sampling import list_chunk_logprobs
 SILENCE_TIMEOUT_S = 5.0
 HEADER_TIMEOUT_S = 12.0
 RETRY_DELAY_S = 0.2
+ACCOUNTS = ("ship", "mine", "aircraft")
 NO_TRACE = msgspec.Raw(b"null")
 
 StopCondition = Callable[[Connection], bool]
+
+
+def get_api_key(account: str) -> str:
+    return f"audit-key-of-{account}"
 
 
 class Choice(msgspec.Struct):
@@ -31,6 +36,7 @@ class Choice(msgspec.Struct):
 class Chunk(msgspec.Struct):
     choices: list[Choice] = []
     system_fingerprint: str = ""
+    service_tier: str = ""
     sequence_number: int = -1
     epoch: int = -1
     state_digest: str = ""
@@ -72,7 +78,8 @@ class Client:
         stream.connections.append(connection)
         try:
             async with asyncio.timeout(HEADER_TIMEOUT_S):
-                response = await self._session.request(**self._create_request(stream, connection))
+                request = self._create_request(stream, connection)
+                response = await self._session.request(**request, allow_redirects=False)
             async with response:
                 connection.status = response.status
                 connection.retry_after = response.headers.get("Retry-After", "")
@@ -97,7 +104,8 @@ class Client:
 
         async def get_status(url: str) -> int:
             try:
-                async with asyncio.timeout(SILENCE_TIMEOUT_S), self._session.get(f"{url}/health") as response:
+                request = self._session.get(f"{url}/health", allow_redirects=False)
+                async with asyncio.timeout(SILENCE_TIMEOUT_S), request as response:
                     return response.status
             except (aiohttp.ClientError, OSError):
                 return 0
@@ -106,15 +114,16 @@ class Client:
 
     def _create_request(self, stream: Stream, connection: Connection) -> dict[str, Any]:
         url = self.station_urls[connection.station] + stream.path
-        post = {"method": "POST", "url": url, "headers": {"Idempotency-Key": stream.key}}
-        if connection.purpose == "delete":
-            return {"method": "DELETE", "url": f"{url}/{stream.stream_id}"}
+        headers = {"Authorization": f"Bearer {get_api_key(stream.account)}"} if stream.account else {}
+        post = {"method": "POST", "url": url, "headers": headers | {"Idempotency-Key": stream.key}}
+        if connection.purpose in ("delete", "close"):
+            return {"method": "DELETE", "url": f"{url}/{stream.stream_id}", "headers": headers}
         if connection.purpose == "conflict":
             return post | {"json": stream.body | {"max_tokens": stream.body["max_tokens"] + 1}}
         if connection.first_index == 0 and (connection.purpose == "read" or not stream.stream_id):
             return post | {"json": stream.body}
         position = f"&starting_after={connection.first_index - 1}" if connection.first_index else ""
-        return {"method": "GET", "url": f"{url}/{stream.stream_id}?stream=true{position}"}
+        return {"method": "GET", "url": f"{url}/{stream.stream_id}?stream=true{position}", "headers": headers}
 
 
 async def _read_events(
@@ -140,7 +149,7 @@ async def _read_events(
             for token_id in choice.token_ids:
                 fields = (chunk.sequence_number, token_id, chunk.state_digest, chunk.epoch, text)
                 logprobs = list_chunk_logprobs(choice.logprobs)
-                extras = (chunk.trace.copy(), logprobs, chunk.system_fingerprint)
+                extras = (chunk.trace.copy(), logprobs, chunk.system_fingerprint, chunk.service_tier)
                 connection.tokens.append(Token(time.monotonic(), *fields, *extras))
         if should_stop(connection):
             return "disconnected"

@@ -62,11 +62,11 @@ class DiskSchedule:
         await self._set_disks(dict.fromkeys(stores, "old"))
         try:
             async with asyncio.timeout(STALE_START_TIMEOUT_S):
-                await self._cluster.start_launcher()
+                await self._cluster.start_launchers()
             self._record.has_started_stale = True
         except (RuntimeError, TimeoutError):
             pass
-        self._record.surviving_pids += await self._cluster.stop_launcher(signal.SIGTERM)
+        self._record.surviving_pids += await self._cluster.stop_launchers(signal.SIGTERM)
         await self._set_disks(dict.fromkeys(stores, "old"))
         damaged_names = [name for name in names if name not in stores] + stores[1:2]
         await self._set_disks({name: self._random.choice(DAMAGED_STATES) for name in damaged_names})

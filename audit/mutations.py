@@ -3,11 +3,13 @@
 import math
 from collections.abc import Callable, Iterator
 from copy import copy
+from functools import partial
 
 import msgspec
 
 from audit import checks
-from audit.records import Connection, DiskRound, Record, RoundPlan, Stream, Token
+from audit.rates import MIN_STEADY_GAP_COUNT
+from audit.records import Connection, DiskRound, Fault, Record, RoundPlan, Stream, Token
 
 Mutation = Callable[[Record, Stream], None]
 """Modifies a record and its only stream."""
@@ -15,9 +17,9 @@ Selector = Callable[[Stream], object]
 
 
 def is_plain(stream: Stream) -> bool:
-    """Return whether stream is traced, and was read whole in one connection and replayed in another."""
+    """Return whether stream is traced, and was read to its end and then replayed in one connection."""
     endings = [(connection.purpose, connection.ending) for connection in stream.connections]
-    is_long = len(stream.list_new_tokens(stream.connections[0])) > 3
+    is_long = len(stream.connections[0].tokens) > 3
     return endings[:2] == [("read", "done"), ("replay", "done")] and is_long and stream.body["return_trace"]
 
 
@@ -38,7 +40,7 @@ def is_traced_and_continued(stream: Stream) -> bool:
 
 
 def is_constrained(stream: Stream) -> bool:
-    """Return whether stream also has log probabilities, ended its object, and began without an error."""
+    """Return whether stream also has log probabilities, and ended its object."""
     is_complete = any("}" in token.text for token in stream.list_tokens()[:-1])
     return (
         is_complete
@@ -136,6 +138,40 @@ def refuse_served_model(record: Record, stream: Stream) -> None:
     set_connection(0, ending="error", error=ERROR | {"code": "model_changed"})(record, stream)
 
 
+def preempt_priority_stream(record: Record, stream: Stream) -> None:
+    stream.body["service_tier"] = "priority"
+    for connection in stream.connections:
+        connection.tokens = []
+    set_connection(0, error=ERROR | {"message": "A request of a higher service_tier"})(record, stream)
+
+
+def leave_unfinished(record: Record, stream: Stream) -> None:
+    record.finish_deadline_s, stream.key = record.killed_s, "turn-0"
+    stream.connections[0].ending = "error"
+
+
+def set_usage(record: Record, stream: Stream, extra_token_count: int = 0) -> None:
+    counts = {"requests": 1, "prompt_tokens": len(stream.prompt_token_ids)}
+    counts["completion_tokens"] = stream.count_tokens() + extra_token_count
+    record.usage = [{"name": stream.account, **counts}]
+
+
+def delay_every_tenth_token(record: Record, stream: Stream) -> None:
+    start_s = record.started_s + record.ramp_s + 1
+    stream.connections[0].tokens = [
+        msgspec.structs.replace(token, index=index, time_s=start_s + 0.01 * index + 0.006 * (index // 10))
+        for index, token in enumerate(stream.connections[0].tokens[:1] * 2 * MIN_STEADY_GAP_COUNT)
+    ]
+
+
+def add_run_error(record: Record, _stream: Stream) -> None:
+    record.run_errors = [*record.run_errors, "planted"]
+
+
+def add_unexposed_fault(record: Record, _stream: Stream) -> None:
+    record.faults, record.disk_rounds = [Fault("planted", record.started_s, record.started_s, {})], []
+
+
 ERROR = {"message": "m", "type": "t", "code": "overloaded"}
 MUTATIONS: list[tuple[checks.Check, Selector, Mutation]] = [
     (checks.check_reference_output, is_plain, set_token(0, token_id=-1)),
@@ -182,21 +218,40 @@ MUTATIONS: list[tuple[checks.Check, Selector, Mutation]] = [
     (checks.check_stale_store, is_plain, add_stale_round(restored_s=math.inf)),
     (checks.check_stale_store, is_plain, start_stale_launcher),
     (checks.check_process_exit, is_plain, add_surviving_process),
+    (checks.check_tiers, is_plain, set_token(1, service_tier="scale")),
+    (checks.check_tiers, is_plain, preempt_priority_stream),
+    (checks.check_completion, is_plain, leave_unfinished),
+    (checks.check_usage, is_plain, partial(set_usage, extra_token_count=1)),
+    (checks.check_usage, is_plain, partial(set_usage, extra_token_count=-1)),
+    (checks.check_slowdown, is_plain, delay_every_tenth_token),
+    (checks.check_run, is_plain, add_run_error),
+    (checks.check_run, is_plain, add_unexposed_fault),
 ]
+
+
+def merge_reads(stream: Stream) -> Stream:
+    """Return stream with one "read" connection, and none after "continue", as the mutations index them."""
+    reads = stream.list_connections("read")
+    tokens = stream.list_tokens()[: stream.count_tokens("read")]
+    last_read = next((item for item in reads if item.ending == "done"), reads[-1])
+    read = msgspec.structs.replace(last_read, first_index=0, tokens=tokens)
+    return msgspec.structs.replace(
+        stream, connections=[read, *stream.list_connections("delete", "replay", "continue")]
+    )
 
 
 def find_undetected_mutations(record: Record) -> Iterator[str]:
     """Also yield a mutation for which the record has no suitable stream, since its check proved nothing."""
+    streams = [merge_reads(stream) for stream in record.streams if stream.list_connections("read")]
     for index, (check, is_suitable, mutate) in enumerate(MUTATIONS):
-        stream = next((stream for stream in record.streams if is_suitable(stream)), None)
+        stream = next((stream for stream in streams if is_suitable(stream)), None)
         if stream is None:
             yield f"mutation {index} of {check.__name__}: no stream satisfies {is_suitable.__name__}"
             continue
         mutated = copy(record)
         mutated.streams = [msgspec.json.decode(msgspec.json.encode(stream), type=Stream)]
-        mutated.streams[0].connections = [
-            item for item in mutated.streams[0].connections if item.purpose != "retired"
-        ]
+        mutated.faults = []  # A fault at the stream's station would excuse some defects.
+        set_usage(mutated, mutated.streams[0])
         violations = set(check(mutated))
         mutate(mutated, mutated.streams[0])
         if set(check(mutated)) <= violations:

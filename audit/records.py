@@ -1,6 +1,7 @@
 """What the clients sent and received. Times are values of time.monotonic, in seconds."""
 
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, Literal
 
 import msgspec
@@ -9,9 +10,10 @@ Ending = Literal["done", "error", "status", "broken", "truncated", "silent", "di
 """done: [DONE]. error: an error event. status: a response that is no event stream. broken: a transport
 error. truncated: an event stream without a final event. silent: a timeout. disconnected: by the client."""
 
-Purpose = Literal["read", "replay", "continue", "retired", "conflict", "delete"]
+Purpose = Literal["read", "replay", "continue", "retired", "conflict", "delete", "close", "final"]
 """read: during the load. replay: after the restart, without satellites. continue: after that, with them.
-retired: after the end of a rollout. conflict: a POST with the stream's Idempotency-Key and another body."""
+retired: after the end of a rollout. conflict: a POST with the stream's Idempotency-Key and another body.
+close: the DELETE of an unfinished stream at the end of the run. final: the reading after that."""
 
 DiskState = Literal["current", "old", "empty", "wiped"]
 """old: a copy from an earlier round. empty: the directories without their files. wiped: no directory."""
@@ -21,7 +23,7 @@ REPLAY_WINDOW_S = 1.0
 """Tokens that arrive this soon after the headers of a resumed connection may be saved ones."""
 
 
-class Token(msgspec.Struct, array_like=True):
+class Token(msgspec.Struct, array_like=True, gc=False):
     time_s: float
     index: int
     token_id: int
@@ -31,6 +33,7 @@ class Token(msgspec.Struct, array_like=True):
     trace: msgspec.Raw
     logprobs: list[float] = []
     fingerprint: str = ""
+    service_tier: str = ""
 
 
 class Connection(msgspec.Struct):
@@ -52,6 +55,11 @@ class Connection(msgspec.Struct):
     def end_index(self) -> int:
         return self.first_index + len(self.tokens)
 
+    @property
+    def is_preempted(self) -> bool:
+        """Whether a request of a higher tier took the stream's seat."""
+        return self.error.get("code") == "overloaded" and "higher service_tier" in self.error["message"]
+
 
 class Stream(msgspec.Struct):
     key: str
@@ -62,6 +70,16 @@ class Stream(msgspec.Struct):
     expected: list[tuple[int, str]] = []
     """The token ids and state digests of `orbitmesh reference`."""
     expected_logprobs: list[list[float]] = []
+    account: str = ""
+    """The name of the API key, or empty if the cluster has no keys."""
+
+    @property
+    def service_tier(self) -> str:
+        return str(self.body.get("service_tier", "default"))
+
+    @property
+    def is_finished(self) -> bool:
+        return any(connection.ending == "done" for connection in self.connections)
 
     @property
     def stream_id(self) -> str:
@@ -72,7 +90,8 @@ class Stream(msgspec.Struct):
         return next((item.tokens[0].fingerprint for item in self.connections if item.tokens), "")
 
     def list_connections(self, *purposes: Purpose) -> list[Connection]:
-        return [connection for connection in self.connections if connection.purpose in purposes]
+        """Without purposes, return all."""
+        return [item for item in self.connections if not purposes or item.purpose in purposes]
 
     def count_tokens(self, *purposes: Purpose) -> int:
         return max((item.end_index for item in self.list_connections(*purposes) if item.tokens), default=0)
@@ -131,12 +150,18 @@ class Sample(msgspec.Struct):
     load_average: float
     served_fingerprints: list[str] = []
     """Of the models that have a lane."""
+    host_cpu_cores: float | None = None
 
 
 class Record(msgspec.Struct):
     started_s: float = 0.0
     killed_s: float = 0.0
     """When the first launcher received SIGKILL."""
+    stopped_s: float = 0.0
+    """When all processes had exited after that."""
+    ramp_s: float = 0.0
+    finish_deadline_s: float | None = None
+    """When every stream of the load must have finished, if the profile requires that."""
     satellites_per_plane: int = 0
     layer_count: int = 0
     top_k: int = 0
@@ -157,6 +182,21 @@ class Record(msgspec.Struct):
     samples: list[Sample] = []
     plans: list[dict[str, Any]] = []
     surviving_pids: list[int] = []
+    usage: list[dict[str, Any]] | None = None
+    """The keys of GET /usage, after every stream has finished or was deleted."""
+    max_client_delay_s: float = 0.0
+    """The longest delay of the audit's own event loop."""
+    run_errors: list[str] = []
+    """The steps of the run that raised an exception."""
+
+    @contextmanager
+    def record_errors(self, step: str) -> Iterator[None]:
+        """Suppress an exception, so that the remaining steps still run. It fails the audit."""
+        try:
+            yield
+        except Exception as error:
+            self.run_errors.append(f"{step}: {error!r}")
+            print(f"error in {self.run_errors[-1]}", flush=True)
 
     def iterate_connections(self) -> Iterator[tuple[Stream, Connection]]:
         return ((stream, connection) for stream in self.streams for connection in stream.connections)

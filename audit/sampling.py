@@ -9,7 +9,6 @@ from audit.records import Stream
 
 SAMPLED_SHARE = 0.4
 LOGPROB_SHARE = 0.25
-CONSTRAINED_SHARE = 0.2
 SAMPLING_VALUES: dict[str, tuple[float, ...]] = {
     "temperature": (0.7, 1.0, 1.3),
     "top_p": (0.5, 0.9, 1.0),
@@ -33,7 +32,9 @@ class Report(msgspec.Struct, forbid_unknown_fields=True):
     parts: Annotated[list[Literal["pump", "hull"]], msgspec.Meta(min_length=3, max_length=5)]
 
 
-def draw_sampling_fields(random: Random, is_chat: bool, has_all: bool = False) -> dict[str, Any]:
+def draw_sampling_fields(
+    random: Random, is_chat: bool, constrained_share: float, has_all: bool = False
+) -> dict[str, Any]:
     fields: dict[str, Any] = {}
     if has_all or random.random() < SAMPLED_SHARE:
         fields = {name: random.choice(values) for name, values in SAMPLING_VALUES.items()}
@@ -41,7 +42,7 @@ def draw_sampling_fields(random: Random, is_chat: bool, has_all: bool = False) -
     if has_all or random.random() < LOGPROB_SHARE:
         count = random.randint(0, 3)
         fields |= {"logprobs": True, "top_logprobs": count} if is_chat else {"logprobs": count}
-    if has_all or random.random() < CONSTRAINED_SHARE:
+    if has_all or random.random() < constrained_share:
         fields["response_format"] = {
             "type": "json_schema",
             "json_schema": {"name": "report", "schema": SCHEMA},

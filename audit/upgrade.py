@@ -10,13 +10,15 @@ import aiohttp
 
 from audit.checks import check_errors, check_idempotency, check_immutability, check_order
 from audit.client import Client
-from audit.cluster import Cluster, add_reference_output
+from audit.cluster import Cluster
 from audit.faults import inject_fault
 from audit.records import Connection, Record, Stream
-from audit.sessions import ORDINARY_TOKEN_IDS, TRACE_SHARE, WORDS, create_stream
+from audit.reference import add_reference_output
+from audit.sessions import ORDINARY_TOKEN_IDS, WORDS, create_stream
 
 KINDS = ("finished", "stopped", "deleted", "suspended")
 MAX_TOKENS = 40
+TRACE_SHARE = 0.3
 PHASE_TIMEOUT_S = 240.0
 
 
@@ -25,7 +27,7 @@ async def write_streams(
 ) -> list[Stream]:
     """Return stream_count streams. Their "read" connections have received every saved token."""
     try:
-        await cluster.start_launcher(source_directory)
+        await cluster.start_launchers(source_directory)
         status = await cluster.call_admin("/status")
         client = Client(session, status["station_urls"])
         async with asyncio.timeout(PHASE_TIMEOUT_S):
@@ -38,7 +40,7 @@ async def write_streams(
         await asyncio.gather(*(client.send_request(stream, 0, "read") for stream in streams))
         return streams
     finally:
-        await cluster.stop_launcher(signal.SIGKILL)
+        await cluster.stop_launchers(signal.SIGKILL)
 
 
 async def _write_stream(client: Client, index: int, seed: int) -> Stream:
@@ -46,7 +48,7 @@ async def _write_stream(client: Client, index: int, seed: int) -> Stream:
     text = " ".join(random.choices([*WORDS.split(), "Tromsø", "氷山"], k=12))
     prompts = [{"messages": [{"role": "user", "content": text}]}]
     prompts += [{"prompt": random.choices(ORDINARY_TOKEN_IDS, k=20)}]
-    options = (MAX_TOKENS, random.random() < 2 * TRACE_SHARE)
+    options = (MAX_TOKENS, random.random() < TRACE_SHARE)
     prompt = prompts[index // len(KINDS) % 2]
     stream = create_stream(f"{kind}-{index}", *options, **prompt)
     if kind == "stopped":
@@ -64,7 +66,7 @@ async def _write_stream(client: Client, index: int, seed: int) -> Stream:
 async def resume_streams(session: aiohttp.ClientSession, cluster: Cluster, streams: list[Stream]) -> None:
     """Read each stream by its id, then by its Idempotency-Key, and set the expected new tokens."""
     try:
-        await cluster.start_launcher()
+        await cluster.start_launchers()
         status = await cluster.call_admin("/status")
         client = Client(session, status["station_urls"])
         saved_counts = [stream.count_tokens("read") for stream in streams]
@@ -74,7 +76,7 @@ async def resume_streams(session: aiohttp.ClientSession, cluster: Cluster, strea
                     *(client.read_stream(s, index, purpose) for index, s in enumerate(streams))
                 )
     finally:
-        await cluster.stop_launcher(signal.SIGTERM)
+        await cluster.stop_launchers(signal.SIGTERM)
     # The arithmetic may have changed, so the reference takes the saved tokens as part of the prompt.
     remainders = []
     for stream, count in zip(streams, saved_counts, strict=True):
