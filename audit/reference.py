@@ -13,15 +13,22 @@ CORES_PER_PROCESS = 2
 
 
 async def add_reference_outputs(
-    model_sources: dict[str, str], streams: list[Stream], niceness: int = 0
+    model_sources: dict[str, str], streams: list[Stream], is_background: bool = False
 ) -> None:
     """Use the model that each stream's system_fingerprint names."""
     for fingerprint, source in model_sources.items():
-        await add_reference_output(source, [s for s in streams if s.fingerprint == fingerprint], niceness)
+        await add_reference_output(
+            source, [s for s in streams if s.fingerprint == fingerprint], is_background
+        )
 
 
-async def add_reference_output(model_directory: str, streams: list[Stream], niceness: int = 0) -> None:
-    """Set Stream.expected for as many tokens as any connection received, unless it has that many."""
+async def add_reference_output(
+    model_directory: str, streams: list[Stream], is_background: bool = False
+) -> None:
+    """Set Stream.expected for as many tokens as any connection received, unless it has that many.
+
+    With is_background, use only idle cores. Niceness is not enough, since late satellites raise their own.
+    """
     streams = [stream for stream in streams if stream.count_tokens() > len(stream.expected)]
     streams.sort(key=lambda stream: len(stream.prompt_token_ids) + stream.count_tokens())
     cores = sorted(os.sched_getaffinity(0))
@@ -29,7 +36,8 @@ async def add_reference_output(model_directory: str, streams: list[Stream], nice
     async with asyncio.TaskGroup() as tasks:
         for index in range(process_count):
             command = ["taskset", "-c", ",".join(map(str, cores[index::process_count]))]
-            command += ["nice", "-n", str(niceness), *COMMAND, "reference", "--model", model_directory]
+            command += ["chrt", "--idle", "0"] if is_background else []
+            command += [*COMMAND, "reference", "--model", model_directory]
             tasks.create_task(_decode_streams(command, streams[index::process_count]))
 
 

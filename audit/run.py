@@ -145,7 +145,7 @@ class AuditRun:
         streams = [stream for stream in self.record.streams if stream.is_finished]
         for start in range(0, len(streams), REFERENCE_BATCH_SIZE):
             batch = streams[start : start + REFERENCE_BATCH_SIZE]
-            await add_reference_outputs(self.record.model_sources, batch, niceness=19)
+            await add_reference_outputs(self.record.model_sources, batch, is_background=True)
 
     async def _run_load(self, session_count: int) -> None:
         record, profile = self.record, self._profile
