@@ -16,6 +16,8 @@ import psutil
 COMMAND = (sys.executable, "-m", "orbitmesh")
 START_TIMEOUT_S = 300.0
 EXIT_TIMEOUT_S = 10.0
+KILL_TIMEOUT_S = 60.0
+"""On saturated cores, a killed process can hold its ports and locks for many seconds."""
 ADMIN_TIMEOUT_S = 20.0
 
 
@@ -47,25 +49,27 @@ class Host:
         await self._launcher.wait()
         raise RuntimeError(f"orbitmesh up exited before it was ready; see {self._log_path}")
 
-    async def list_processes(self) -> list[psutil.Process]:
-        """Return the launcher first. The scan of /proc runs in a thread, so that it delays no client."""
-        if self._launcher is not None and self._launcher.returncode is None:
-            with suppress(psutil.NoSuchProcess):
-                launcher = psutil.Process(self._launcher.pid)
-                return [launcher, *await asyncio.to_thread(launcher.children, recursive=True)]
-        return []
+    def list_processes(self) -> list[psutil.Process]:
+        """Return the launcher first. Process.children would scan all of /proc, and delay the clients."""
+        pids = [self._launcher.pid] if self._launcher and self._launcher.returncode is None else []
+        processes = []
+        for pid in pids:
+            with suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
+                processes.append(psutil.Process(pid))
+                for task in Path(f"/proc/{pid}/task").iterdir():
+                    with suppress(FileNotFoundError, ProcessLookupError):
+                        pids += map(int, (task / "children").read_text().split())
+        return processes
 
     async def stop_launcher(self, signal_number: signal.Signals) -> list[int]:
         """Signal only the launcher. Kill the processes that outlive EXIT_TIMEOUT_S, and return their ids."""
         self.is_available = False
-        processes = await self.list_processes()
+        processes = self.list_processes()
         send_signal(processes[:1], signal_number)
-        deadline_s = time.monotonic() + EXIT_TIMEOUT_S
-        while processes and time.monotonic() < deadline_s:
-            await asyncio.sleep(0.2)
-            processes = [process for process in processes if is_process_alive(process.pid)]
-        send_signal(processes, signal.SIGKILL)
-        return [process.pid for process in processes]
+        survivors = await wait_for_exit(processes, EXIT_TIMEOUT_S)
+        send_signal(survivors, signal.SIGKILL)
+        await wait_for_exit(survivors, KILL_TIMEOUT_S)
+        return [process.pid for process in survivors]
 
 
 class Cluster:
@@ -147,6 +151,15 @@ class Cluster:
                 if target.is_available:
                     raise
         raise RuntimeError(f"{method} {path}: no host is available")
+
+
+async def wait_for_exit(processes: list[psutil.Process], timeout_s: float) -> list[psutil.Process]:
+    """Return the processes that are still alive after timeout_s."""
+    deadline_s = time.monotonic() + timeout_s
+    while processes and time.monotonic() < deadline_s:
+        await asyncio.sleep(0.2)
+        processes = [process for process in processes if is_process_alive(process.pid)]
+    return processes
 
 
 def send_signal(processes: list[psutil.Process], signal_number: signal.Signals) -> None:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any, NamedTuple
 
-from audit.cluster import Cluster, send_signal
+from audit.cluster import KILL_TIMEOUT_S, Cluster, send_signal, wait_for_exit
 from audit.records import Fault, Record
 
 TARGET_TIMEOUT_S = 10.0
@@ -154,7 +154,7 @@ async def _wait_for_targets(
 async def _run_host_fault(cluster: Cluster, record: Record, fault: Fault, status: dict[str, Any]) -> None:
     """Pause or kill all processes of a host. A kill ends when its launcher is ready again."""
     host = cluster.hosts[fault.body["hosts"][0]]
-    processes = await host.list_processes()
+    processes = host.list_processes()
     pids = {process.pid for process in processes}
     fault.body["nodes"] = [node["name"] for node in status["nodes"] if node["pid"] in pids]
     fault.start_s, host.is_available = time.monotonic(), False
@@ -164,6 +164,7 @@ async def _run_host_fault(cluster: Cluster, record: Record, fault: Fault, status
         send_signal(processes, signal.SIGSTOP if is_pause else signal.SIGKILL)
         await asyncio.sleep(fault.body["duration_s"])
         if not is_pause:
+            await wait_for_exit(processes, KILL_TIMEOUT_S)
             await cluster.start_host(host)
             print(f"{time.monotonic() - record.started_s:5.0f} s: {host.name} is ready", flush=True)
     finally:
