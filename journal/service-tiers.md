@@ -1,6 +1,6 @@
 # Service tiers
 
-Figures are simulated on `small`, one seed each, unless they say otherwise. Each has only 10 to 31 requests, so its percentiles are rough. The [last two sections](#a-priority-requests-wait-on-lumara) are about `lumara`.
+Figures are simulated on `small`, one seed each, unless they say otherwise. Each has only 10 to 31 requests, so its percentiles are rough. The [later sections](#a-priority-requests-wait-on-lumara) are about `lumara`.
 
 ## The problem
 
@@ -115,9 +115,9 @@ With all three, measured on real processes in one cluster at `time_scale` 2, one
 | Long prompts | 0 of 36 | 1.98 / 2.18 / 2.47 | 1.09 | 0.10, 1.72, 0.07, 0.03 |
 | Long replies | 0 of 40 | 2.90 / 4.11 / 6.04 | **1.59** | 0.10, 2.43, 0.10, 0.06 |
 
-The last row misses the limit by 0.17 s. Its slowest quarter mostly waited about a second or more for the copy and the first pass, probably on a detour, because a lane of a full band cannot slide.
+The last row missed the limit by 0.17 s, until [urgent prompts](#urgent-prompts-on-the-lanes-boards). Its slowest quarter mostly waited about a second or more for the copy and the first pass, probably on a detour, because a lane of a full band cannot slide.
 
-| Not built | Estimate |
+| Not built at first | Estimate |
 | --- | --- |
 | A pipeline of one stop per layer for short priority prompts, on the most compact spares | It halves the hops and doubles the time per position. Where the layout happened to have one, prefill took 0.15 s less (simulated). Choosing its boards freely should gain more |
 | A compact pipeline outside the poles, kept free for priority | It takes 32 of 430 seats, and must follow the orbit |
@@ -126,6 +126,37 @@ The last row misses the limit by 0.17 s. Its slowest quarter mostly waited about
 On fixed lanes, `tests/station/test_tier_waits.py` gives ratios of 1.00 and 1.05 with 4 layers on slow boards. The 1.54 and 1.62 above, with 32 layers on fast boards, were not run again.
 
 One new test failed in three runs of eight, although the simulator is deterministic. That was [a freed array in the slot search](bugs/freed-lane-records.md).
+
+## Urgent prompts on the lanes' boards
+
+We simulated `priority-long-replies` on a third of `lumara` with 200 sessions, and logged each priority request's phases, pipeline and slot. Idle, its station has the first token after 1.80 s. With every seat taken it took 2.95 s, as on real processes.
+
+| Part of the extra wait | Size | Cause | Change |
+| --- | --- | --- | --- |
+| Hops | 0.55 s | The spares are at the poles | A pipeline of its own on the boards next to its lane, if the standing one would take 1.5 times as long |
+| Replaced stops | Up to 1 s, for most prompts | Lanes keep taking the few spares, and a prompt had up to 11 plans | It keeps a stop that a lane takes |
+| Copy and first pass | 0.7 to 3.8 s, for a quarter | The free slots of a full cell are those that streams have left: on a failed link, or on another lane's boards. A prompt took one, because it might clear during the prefill | It prices and leaves such a slot like a stream that has its rows. It does not wait for vacancy |
+
+The first two need *urgent* chunks, which preempt decoding between two steps. They are the last 64 positions of a priority prompt, as on fixed lanes.
+
+| Seed 71, from 32 to 80 s (simulated) | Requests | First token p50 / p90 / longest (s) | Ratio | Median prefill (s) | Others' ITL p90 / p99 (ms) |
+| --- | --- | --- | --- | --- | --- |
+| Before | 44 | 2.95 / 4.56 / 5.97 | 1.64 | 2.38 | 522 / 848 |
+| Urgent chunks, kept stops and own pipelines | 45 | 2.54 / 5.30 / 6.56 | 1.41 | 2.19 | 618 / 910 |
+| Also the choice of the slot | 47 | 2.49 / 3.00 / 6.19 | 1.38 | 2.22 | 650 / 956 |
+
+The first row's ITL is from the clients' report, and the others' from the stations. A third of the prompts got their own pipeline, and no run restarted.
+On `small` with 4 layers, which has no spares when full, the median fell from 5.75 to 2.26 s, against 1.72 s when idle.
+
+- **An own pipeline gains less than its hops predict.** They take 0.24 s, but a chunk waits for the committed step of each busy board, so a prefill takes 1.7 to 2.1 s. It is therefore only the last resort.
+- **Its stops avoid the prompt's own lane.** On `small`, the first pass otherwise took 0.55 s instead of 0.15.
+- **The preemption is bounded** for each stage of a pass, so priority prompts cannot starve a stream. The satellite tells the stream's station, which would otherwise restart the run.
+  A flag in the placement was the first design. It would have marked lanes that are never delayed, and ended before the late token.
+
+| Not built | Why |
+| --- | --- |
+| The prompt on its own lane | Its four boards need 5 s for 23 positions (calculated) |
+| An own pipeline of one stop per layer on the spares | Standing ones of that depth took 2.1 s, against 2.25 s. Concurrent prompts would share the same few boards |
 
 ## Flex on `lumara`
 

@@ -73,4 +73,13 @@ class TokenReport(LazyMessage):
     """The sender's Environment.lateness_s."""
 
 
-RunMessage = RunRejected | RunFailed | CloseRun | PrefillProgress | PromptLogprobs | TokenReport
+class PassPreempted(Message):
+    """On bands, an urgent prompt has the sender's board, so the run's next token is late by up to delay_s."""
+
+    run_id: int
+    delay_s: float
+
+
+RunMessage = (
+    RunRejected | RunFailed | CloseRun | PrefillProgress | PromptLogprobs | TokenReport | PassPreempted
+)

@@ -14,4 +14,9 @@ TIER_BY_NAME: Final[dict[ServiceTier, int]] = {
 }
 """The lowest number goes first."""
 URGENT_POSITION_COUNT: Final = 64
-"""On fixed lanes, this many last positions of a priority prompt have the priority of decode passes."""
+"""This many last positions of a priority prompt are urgent: they do not wait for a board's idle time."""
+
+
+def is_prefill_urgent(tier: int, remaining_count: int) -> bool:
+    """remaining_count is the number of positions from the one in question to the prompt's end."""
+    return tier == PRIORITY_TIER and remaining_count <= URGENT_POSITION_COUNT

@@ -13,6 +13,8 @@ REBUILD_TIMEOUT_S = GAP_TIMEOUT_S - 1.0
 """Lost rows are recomputed only if the next token is then expected within this time of the last one."""
 DETOUR_TIMEOUT_S = GAP_TIMEOUT_S / 2
 """The forecast does not hold for a pass over a detour, so it restarts only in time to be repeated once."""
+PREEMPTION_TIMEOUT_S = DETOUR_TIMEOUT_S
+"""Urgent prompts delay a token on bands by at most this time, in equal parts for each stage of its pass."""
 
 # From the last progress toward the next token.
 PROGRESS_TIMEOUT_S = PROMISED_GAP_S - 1.5

@@ -24,8 +24,12 @@ class BandSatellite:
         self.inventory = inventory = Inventory(environment, context, network)
         self.held = HeldRuns(environment, context, network, inventory)
         self.step_kernels = StepKernels(context)
-        self._decoder = Decoder(environment, context, network, inventory, self.held, self.step_kernels)
-        self._worker = PrefillWorker(environment, context, network, inventory, self.held)
+        self._decoder = Decoder(
+            environment, context, network, inventory, self.held, self.step_kernels, self._has_urgent_operation
+        )
+        self._worker = PrefillWorker(
+            environment, context, network, inventory, self.held, self._decoder.runner.advance_passes
+        )
         LinkReporter(environment, context, network)
         NeighborProbes(environment, context, network)
         OutageNotices(environment, context, network)
@@ -53,8 +57,8 @@ class BandSatellite:
         self._decoder.runner.return_pass()
 
     def lend_stops(self) -> int:
-        """Return the address of a stop loan, or 0."""
-        return self._worker.lender.lend_stops()
+        """Return the address of a stop loan, or 0. A loan would not return the board to a preempted pass."""
+        return 0 if self._decoder.runner.has_ready_pass else self._worker.lender.lend_stops()
 
     def return_stops(self) -> None:
         self._worker.lender.return_stops()
@@ -69,6 +73,9 @@ class BandSatellite:
             "prefill_pass_total": self._worker.chunk_total,
             "lent_prefill_pass_total": self._worker.lender.operation_total,
         }
+
+    def _has_urgent_operation(self) -> bool:
+        return self._worker.has_urgent_operation()
 
     def _follow_model(self) -> None:
         if (catalog := self.inventory.catalog) is not None:

@@ -14,7 +14,7 @@ from orbitmesh.protocol.kv_messages import Mirror
 from orbitmesh.protocol.lane_messages import Handoff, Partial, PassHeader, Presence
 from orbitmesh.protocol.run_messages import RunFailed, RunRejected
 from orbitmesh.protocol.streams import StreamError
-from orbitmesh.protocol.tiers import FLEX_TIER, PRIORITY_TIER, URGENT_POSITION_COUNT
+from orbitmesh.protocol.tiers import FLEX_TIER, PRIORITY_TIER, is_prefill_urgent
 from orbitmesh.satellite.board import PREFILL_PRIORITY
 from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.lanes.chunking import choose_prompt_chunk_size
@@ -78,7 +78,7 @@ class Executor:
                 )
             run.feed_position = min(position + chunk_size, end_position)
             produces_token = run.feed_position == len(request.token_ids)
-            is_priority = request.tier == PRIORITY_TIER and end_position - position <= URGENT_POSITION_COUNT
+            is_priority = is_prefill_urgent(request.tier, end_position - position)
             header = PassHeader(
                 run.run_id,
                 credit.epoch,

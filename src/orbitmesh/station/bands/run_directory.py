@@ -9,6 +9,7 @@ from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefill_messages import PrefillPlan
 from orbitmesh.protocol.run_messages import (
     CloseRun,
+    PassPreempted,
     PrefillProgress,
     PromptLogprobs,
     RunFailed,
@@ -31,6 +32,7 @@ RunReply = (
     | PrefillProgress
     | PromptLogprobs
     | TokenReport
+    | PassPreempted
 )
 ReplyHandler = Callable[[int, RunReply], None]
 """Takes the satellite and its reply."""

@@ -11,7 +11,7 @@ from orbitmesh.placement.design_load import MAX_BOARD_SHARE
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.kv_messages import count_reserved_rows
-from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER, URGENT_POSITION_COUNT
+from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER, is_prefill_urgent
 from orbitmesh.station.lanes.lane_loads import (
     POSITION_COLUMN_BY_TIER,
     PREFILL_ONLY_STREAMS,
@@ -97,7 +97,7 @@ class Demand:
     @property
     def is_urgent(self) -> bool:
         """Whether its whole prefill has the priority of decode passes."""
-        return self.tier == PRIORITY_TIER and self.prefill_count <= URGENT_POSITION_COUNT
+        return is_prefill_urgent(self.tier, self.prefill_count)
 
     @property
     def prefill_count(self) -> int:

@@ -4,6 +4,7 @@ Every way of computing a pass gives the same bits, so the members need no agreem
 pass differ, a timeout makes them exchange it, and the copy with the higher precedence continues.
 """
 
+from collections.abc import Callable
 from typing import Final
 
 from orbitmesh.errors import NumericRangeError
@@ -50,6 +51,7 @@ class Decoder:
         inventory: Inventory,
         held: HeldRuns,
         kernels: StepKernels,
+        has_urgent_operation: Callable[[], bool],
     ) -> None:
         assert context.group_model is not None
         self._environment = environment
@@ -75,6 +77,7 @@ class Decoder:
             self._repair,
             kernels.timeout_s,
             self._start_next_pass,
+            has_urgent_operation,
         )
         held.close_handlers.append(self._close_run)
         network.subscribe(GroupHandoff, self._handle_handoff)

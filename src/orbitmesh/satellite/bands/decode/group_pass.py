@@ -58,6 +58,8 @@ class GroupPass:
         """Whether no layer had to wait for rows when the pass arrived."""
         self.awaited_step = -1
         """The last step that has waited for rows."""
+        self.preemption_end_time = inf
+        """When the pass stops yielding to urgent chunks, or inf until it first has."""
         self._node_id = node_id
         self._exchange = exchange
         self._head_step = head_step

@@ -7,8 +7,9 @@ from typing import Final
 from orbitmesh.errors import NumericRangeError
 from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.run_messages import RunFailed
+from orbitmesh.protocol.run_messages import PassPreempted, RunFailed
 from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.timeouts import PREEMPTION_TIMEOUT_S
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.decode.group_pass import GroupPass
 from orbitmesh.satellite.bands.decode.pass_output import DecodeRun, PassOutput
@@ -91,6 +92,20 @@ class PassQueue:
         if is_blocked:
             self.enqueue_run(run, min(run.priority, nextafter(first.priority, -inf)))
         return is_blocked
+
+    def preempt_passes(self) -> float:
+        """Report each newly preempted pass to its station. Return the earliest preemption_end_time."""
+        end_time = inf
+        for run in self.ready:
+            current = run.current
+            assert current is not None
+            if current.preemption_end_time == inf:
+                # The head is a stage of its own.
+                delay_s = PREEMPTION_TIMEOUT_S / (len(current.handoff.route.lane.groups) + 1)
+                current.preemption_end_time = self._environment.now + delay_s
+                self._network.send(run.held.station, PassPreempted(current.run_id, delay_s))
+            end_time = min(end_time, current.preemption_end_time)
+        return end_time
 
     def suspend_run(self, run: DecodeRun) -> None:
         self.ready.remove(run)

@@ -34,7 +34,9 @@ class PassRunner:
         repair: GroupRepair,
         timeout_s: float,
         start_next_pass: Callable[[DecodeRun], None],
+        has_urgent_operation: Callable[[], bool],
     ) -> None:
+        """Call advance_passes whenever the result of has_urgent_operation may have changed."""
         self.pass_total = 0
         self._timeout_count = 0
         self._timeout_s = timeout_s
@@ -46,6 +48,7 @@ class PassRunner:
         self._output = output
         self._repair = repair
         self._start_next_pass = start_next_pass
+        self._has_urgent_operation = has_urgent_operation
         self._head_step: int = output.head_step
         self._free_time = inf
         """The end of the board's committed work, or inf while decoding does not hold the board."""
@@ -57,10 +60,14 @@ class PassRunner:
         self._timeout_callback: Callable[[], None] = self._handle_timeout
         self._advance_callback: Callable[[], None] = self.advance_passes
 
+    @property
+    def has_ready_pass(self) -> bool:
+        return bool(self._queue.ready)
+
     def advance_passes(self) -> None:
         """Do everything that is possible now for the first pass, then set the timer or release the board."""
         self._set_timer(inf, self._advance_callback)
-        while self._queue.ready:
+        while self._queue.ready and not self._yield_to_urgent_chunks():
             run, now = self._queue.ready[0], self._environment.now
             current = run.current
             assert current is not None
@@ -134,6 +141,16 @@ class PassRunner:
                 self._free_time, partial(self._network.send, member, run.candidate, is_repeated=True)
             )
         self._queue.drop_pass(run)
+        return True
+
+    def _yield_to_urgent_chunks(self) -> bool:
+        """Return whether the passes leave the board to a stop. If so, set the timer for the limit of that."""
+        if not self._has_urgent_operation():
+            return False
+        end_time = self._queue.preempt_passes()
+        if self._environment.now >= end_time:
+            return False
+        self._set_timer(end_time, self._advance_callback)
         return True
 
     def _serve_pass(self, current: GroupPass) -> None:

@@ -5,6 +5,7 @@ from typing import Final
 from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_LAYER, get_end_task
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.prefill_messages import PrefillChunk, PrefillPlan
+from orbitmesh.protocol.tiers import is_prefill_urgent
 from orbitmesh.satellite.bands.held_runs import HeldRun
 
 ChunkKey = tuple[int, int]
@@ -72,6 +73,14 @@ class PrefillRun:
         """By layer, so that an earlier layer's reports do not suppress those of the last."""
         self.finished_positions: dict[int, int] = {}
         """By layer, the end of the furthest chunk that this satellite has finished."""
+
+    def has_urgent_operation(self) -> bool:
+        tier, position_count = self.plan.rank.tier, len(self.held.request.token_ids)
+        for stop in self.stops.values():
+            chunk = stop.running_chunk
+            if chunk is not None and is_prefill_urgent(tier, position_count - chunk.position):
+                return True
+        return False
 
     def get_worker(self, chunk: PrefillChunk) -> int:
         worker: int = self.plan.workers[chunk.task - chunk.return_count % 2]

@@ -1,5 +1,6 @@
-"""Moves chunks through this satellite's stops, whose operations run while no decode pass is here."""
+"""Moves chunks through this satellite's stops, whose operations yield to decoding unless they are urgent."""
 
+from collections.abc import Callable
 from functools import partial
 from typing import Final
 
@@ -10,6 +11,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.run_messages import PromptLogprobs, RunFailed, RunRejected
 from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.held_runs import HeldRuns
 from orbitmesh.satellite.bands.prefill.entrance import Entrance
@@ -36,6 +38,7 @@ class StopRunner:
         inventory: Inventory,
         held: HeldRuns,
         runs: dict[int, PrefillRun],
+        handle_urgency_change: Callable[[], None],
     ) -> None:
         self.operation_total = 0
         self._environment = environment
@@ -43,6 +46,7 @@ class StopRunner:
         self._flops_per_s: float = context.scenario.board.gflops * 1e9
         self._network = network
         self._held = held
+        self._handle_urgency_change = handle_urgency_change
         self.computer = StopComputer(environment, context, inventory)
         self.reporter = ProgressReporter(environment, network, context.model.shape.layer_count)
         self._sender = ChunkSender(network, runs, self.add_chunks)
@@ -114,6 +118,13 @@ class StopRunner:
             self._entrance.update_prompt(run, stop)
         elif stop.operation is None and self._prepare_stop(run, stop):
             self._start_operation(run, stop)
+        if stop.operation is None:
+            self._report_urgency(run)
+
+    def _report_urgency(self, run: PrefillRun) -> None:
+        """The call is deferred, because a decode pass's rows may have advanced the stop."""
+        if run.plan.rank.tier == PRIORITY_TIER:
+            self._environment.call_at(self._environment.now, self._handle_urgency_change)
 
     def _prepare_stop(self, run: PrefillRun, stop: Stop) -> bool:
         """Return whether the first chunk can start. If it lacks earlier rows, wait for them."""
@@ -164,6 +175,7 @@ class StopRunner:
         stop.operation = self._environment.run_operation(
             work, priority, self.finish_operation, run, stop, chunk, result
         )
+        self._report_urgency(run)
 
     def _fail_stop(self, run: PrefillRun, stop: Stop, report: RunRejected | RunFailed) -> None:
         self._network.send(run.held.station, report)

@@ -1,6 +1,7 @@
 """A satellite's part in the prompts that are pipelined through it: their plans, and their arriving chunks."""
 
 from collections import deque
+from collections.abc import Callable
 from itertools import pairwise
 from typing import Final
 
@@ -30,14 +31,18 @@ class PrefillWorker:
         network: Network,
         inventory: Inventory,
         held: HeldRuns,
+        handle_urgency_change: Callable[[], None],
     ) -> None:
+        """handle_urgency_change is called whenever the result of has_urgent_operation may have changed."""
         self._environment = environment
         self._node_id: int = environment.node_id
         self._network = network
         self._checks = held.checks
         self._layer_count: int = context.model.shape.layer_count
         self._runs: dict[int, PrefillRun] = {}
-        self._stops = StopRunner(environment, context, network, inventory, held, self._runs)
+        self._stops = StopRunner(
+            environment, context, network, inventory, held, self._runs, handle_urgency_change
+        )
         self.lender = StopLender(environment, network, self._runs, self._stops)
         self._early_messages: deque[PrefillChunk] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         """They have overtaken their PrefillPlan."""
@@ -53,6 +58,9 @@ class PrefillWorker:
     @property
     def chunk_total(self) -> int:
         return self._stops.operation_total + self.lender.operation_total
+
+    def has_urgent_operation(self) -> bool:
+        return any(run.has_urgent_operation() for run in self._runs.values())
 
     def _open_run(self, held: HeldRun) -> None:
         plan, run = held.request.prefill, self._runs.get(held.run_id)

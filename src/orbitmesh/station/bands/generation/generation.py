@@ -9,7 +9,13 @@ from typing import Any
 
 from orbitmesh.protocol.decode_messages import Lane, Route
 from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
-from orbitmesh.protocol.run_messages import PrefillProgress, RunFailed, RunRejected, TokenReport
+from orbitmesh.protocol.run_messages import (
+    PassPreempted,
+    PrefillProgress,
+    RunFailed,
+    RunRejected,
+    TokenReport,
+)
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.protocol.tiers import PRIORITY_TIER
@@ -248,6 +254,10 @@ class BandGeneration(GenerationBase):
         if isinstance(reply, TokenReport):
             self._handle_token(reply)
             return
+        if isinstance(reply, PassPreempted):
+            if self.phase is Phase.DECODING:
+                self._stalls.expect_token(self._environment.now + reply.delay_s, self._services.token_time_s)
+            return
         if isinstance(reply, RunFailed):
             # If the reports of earlier tokens are still missing, a restart repeats the failure after them.
             if reply.position < len(self.token_ids):
@@ -464,7 +474,8 @@ class BandGeneration(GenerationBase):
         has_rows = has_rows and self._is_in_plan(lane)
         if previous is None:
             if has_rows:
-                self._vacancy_deadline = min(self._vacancy_deadline, now + VACANCY_TIMEOUT_S)
+                timeout_s = 0.0 if self.request.tier == PRIORITY_TIER else VACANCY_TIMEOUT_S
+                self._vacancy_deadline = min(self._vacancy_deadline, now + timeout_s)
             if not (has_rows and (placement.is_vacant or now >= self._vacancy_deadline)):
                 return
         elif not (has_rows and placement.is_vacant):

@@ -2,7 +2,9 @@
 
 import numpy as np
 
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
+from orbitmesh.placement.bands.pipeline_shape import PipelineShape
 from orbitmesh.station.bands.prefill.boards import Boards, Region
 from orbitmesh.station.bands.prefill.layout_search import (
     STOP_DTYPE,
@@ -17,6 +19,8 @@ IDLE_MOVE_FACTOR = 0.1
 """A pipeline without prompts gives way to the others."""
 RESERVE_SHARE = 0.16
 """A pipeline opens or deepens only if this share of a full one's stops remains spare, so that it lasts."""
+SHARED_MOVE_FACTOR = 2.0
+"""A stop of a shared pipeline moves only to a board that is this many times faster."""
 
 
 def resize_pipelines(
@@ -88,3 +92,29 @@ def arrange_pipelines(
                 entry_delays[index] = boards.get_delays(stops[index][indexes[index].max()])
     for pipeline, satellites in zip(pipelines, stops, strict=True):
         depths.set_stops(pipeline, satellites)
+
+
+def place_stops(
+    boards: Boards,
+    shape: PipelineShape,
+    stops: IntArray,
+    stop_counts: IntArray,
+    stop_costs: FloatArray,
+    penalties: FloatArray,
+    origin: int = -1,
+) -> None:
+    """Give each stop in turn the board that would be the fastest with it, whether or not that is a spare.
+
+    stops has the present satellites or -1, and is updated with stop_counts. The other arrays are by
+    satellite. The first stop is near origin, if that is a satellite.
+    """
+    for index, (ring, present) in enumerate(zip(shape.stop_rings, stops.tolist(), strict=True)):
+        is_present, previous = np.arange(len(penalties)) == present, stops[index - 1] if index else origin
+        stop_counts -= is_present
+        costs = stop_costs * (stop_counts + 1) + (boards.get_delays(previous) if previous >= 0 else 0.0)
+        costs = np.where(is_present, costs / SHARED_MOVE_FACTOR, costs) + penalties
+        costs[boards.rings != ring] = np.inf
+        if shape.needs_other_quarter[index]:
+            costs[boards.kinds == boards.kinds[previous]] = np.inf
+        stops[index] = costs.argmin()
+        stop_counts[stops[index]] += 1

@@ -6,7 +6,7 @@ from itertools import chain
 import numpy as np
 
 from orbitmesh.protocol.prefill_messages import Workers
-from orbitmesh.station.bands.prefill.arrangement import arrange_pipelines, resize_pipelines
+from orbitmesh.station.bands.prefill.arrangement import arrange_pipelines, place_stops, resize_pipelines
 from orbitmesh.station.bands.prefill.boards import Boards, Region, Spares
 from orbitmesh.station.bands.prefill.pipeline import TYPICAL_POSITION_COUNT, Pipeline, PipelineDepths
 from orbitmesh.station.bands.scheduler.cell import Cell
@@ -17,8 +17,6 @@ QUEUE_STALL_SHARE = 0.05
 """A stall also lengthens the queue, and so counts as longer by this share of the pipeline's backlog."""
 SHIFT_FACTOR = 2.0
 """Busy pipelines shift once their replaced stops have added this multiple of that stall to their hops."""
-SHARED_MOVE_FACTOR = 2.0
-"""A stop of a shared pipeline moves only to a board that is this many times faster."""
 
 
 class PipelineLayout:
@@ -121,21 +119,10 @@ class PipelineLayout:
         return [pipeline for pipeline, _, _ in pinned]
 
     def _share_boards(self, pipeline: Pipeline) -> None:
-        """Give each stop in turn the board that would be the fastest with it."""
         boards, shape, stops = self._boards, self._depths.shapes[0], self._depths.list_stops(pipeline)
-        penalties = boards.get_penalties(pipeline.region)
-        stop_counts = np.bincount(stops[stops >= 0], minlength=len(penalties))
+        stop_counts = np.bincount(stops[stops >= 0], minlength=len(boards.rings))
         stop_costs = TYPICAL_POSITION_COUNT * self._depths.intervals[0] / boards.idle_shares**2
-        for index, (ring, present) in enumerate(zip(shape.stop_rings, stops.tolist(), strict=True)):
-            is_present = np.arange(len(penalties)) == present
-            stop_counts -= is_present
-            costs = stop_costs * (stop_counts + 1) + (boards.get_delays(stops[index - 1]) if index else 0.0)
-            costs = np.where(is_present, costs / SHARED_MOVE_FACTOR, costs) + penalties
-            costs[boards.rings != ring] = np.inf
-            if shape.needs_other_quarter[index]:
-                costs[boards.kinds == boards.kinds[stops[index - 1]]] = np.inf
-            stops[index] = costs.argmin()
-            stop_counts[stops[index]] += 1
+        place_stops(boards, shape, stops, stop_counts, stop_costs, boards.get_penalties(pipeline.region))
         pipeline.workers = shape.list_workers(stops.tolist())
         load = float((stop_counts / boards.idle_shares).max())
         pipeline.slowdown = load * self._depths.intervals[0] / self._depths.intervals[self._depths.full_depth]

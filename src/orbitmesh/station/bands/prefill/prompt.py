@@ -8,6 +8,7 @@ from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_LAYER
 from orbitmesh.protocol.prefill_messages import Workers
+from orbitmesh.protocol.tiers import is_prefill_urgent
 from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
 from orbitmesh.station.bands.prefill.boards import MIN_IDLE_SHARE, NO_MEMORY_COST, Boards, Region
 from orbitmesh.station.bands.prefill.pipeline import Pipeline
@@ -31,8 +32,9 @@ class Prompt:
         """position_s is the stop time of one of its positions at the full depth."""
         self.stream = stream
         self.pipeline: Pipeline | None = None
-        self.holder_workers: Workers = ()
-        """If set, they replace the pipeline's (holder_pipeline.py), and the prompt is not in its queue."""
+        self.own_workers: Workers = ()
+        """If set, they replace the pipeline's, and the prompt is not in its queue (holder_pipeline.py and
+        urgent_pipeline.py)."""
         self.lends_seat = False
         """Whether it waits so long that its lane's members count as spares."""
         self._cell, self._boards = cell, boards
@@ -49,6 +51,7 @@ class Prompt:
         self.work_s = self._position_s * self.unstarted_count
         self.deadline = self._arrival_time + DEADLINE_PER_POSITION_S * self.unstarted_count
         self.sort_key = (requirements.tier, not requirements.is_resume, self.deadline)
+        self.is_urgent = is_prefill_urgent(requirements.tier, requirements.prefill_count)
 
     def get_queue_time(self, prompts: Iterable["Prompt"]) -> float:
         """Return the work of prompts that precedes this one, and the time by which it delays the others."""
@@ -91,10 +94,11 @@ class Prompt:
         shared_count = max([item.spread_count, *counts]) - item.spread_count
         return max(item.count_copied_rows(self.unstarted_count) - shared_count, 0)
 
-    def can_keep_holders(self, region: Region) -> bool:
-        """Return False if one of holder_workers has failed, lacks memory, or has no time for the rest."""
-        workers, requirements = list(self.holder_workers), self.stream.requirements
-        is_starved = requirements.prefill_count and self._boards.idle_shares[workers].min() <= MIN_IDLE_SHARE
+    def can_keep_workers(self, present: Workers, region: Region) -> bool:
+        """Return False if one of present has failed, lacks memory, or has no time for the rest."""
+        workers, requirements = list(present), self.stream.requirements
+        needs_idle_time = requirements.prefill_count and not self.is_urgent
+        is_starved = needs_idle_time and self._boards.idle_shares[workers].min() <= MIN_IDLE_SHARE
         is_full = not set(workers).isdisjoint(requirements.full_satellites)
         return not (is_starved or is_full or self._boards.get_penalties(region)[workers].any())
 
@@ -102,10 +106,12 @@ class Prompt:
         """Return the pipeline's workers, except in the finished layers, and where the rows do not fit."""
         assert self.pipeline is not None
         requirements, present = self.stream.requirements, self.stream.prefill.workers
-        if self.holder_workers:
-            return self.holder_workers
+        if self.own_workers:
+            return self.own_workers
         if present == self.pipeline.workers and not requirements.full_satellites:
             return present
+        if self.is_urgent and present and self.can_keep_workers(present, self.pipeline.region):
+            return present  # It preempts a lane that has taken a stop, which is quicker than a replacement.
         workers, holders = np.array(self.pipeline.workers), np.array(present or [-1])
         penalties = self._boards.get_penalties(self.pipeline.region)
         workers = np.where(self._find_finished_tasks(penalties[holders] == 0), holders, workers)

@@ -16,6 +16,7 @@ from orbitmesh.station.bands.prefill.layout import PipelineLayout
 from orbitmesh.station.bands.prefill.layout_search import sum_hop_delays
 from orbitmesh.station.bands.prefill.pipeline import Pipeline, PipelineDepths
 from orbitmesh.station.bands.prefill.prompt import Prompt
+from orbitmesh.station.bands.prefill.urgent_pipeline import plan_urgent_pipeline
 from orbitmesh.station.bands.scheduler.backlog import MAX_SLACK_S, Backlog, WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.recovery_limit import RecoveryLimit
@@ -97,10 +98,10 @@ class PrefillScheduler:
             if (
                 prompt.pipeline not in self._queues
                 or prompt.pipeline.region != regions[prompt]
-                or (prompt.holder_workers and not prompt.can_keep_holders(regions[prompt]))
+                or (prompt.own_workers and not prompt.can_keep_workers(prompt.own_workers, regions[prompt]))
             ):
                 self._join_pipeline(prompt, self._choose_pipeline(prompt, regions[prompt], now)[0])
-                self._consider_holders(prompt)
+                self._consider_own_workers(prompt)
                 yield
         if is_review:
             self._transfer_prompt(now)
@@ -156,7 +157,7 @@ class PrefillScheduler:
     def _update_queues(self) -> None:
         self._queues = {pipeline: [] for pipeline in self._layout.pipelines}
         for prompt in self._prompts.values():
-            is_queued = prompt.stream.requirements.prefill_count and not prompt.holder_workers
+            is_queued = prompt.stream.requirements.prefill_count and not prompt.own_workers
             if prompt.pipeline in self._queues and is_queued:
                 self._queues[prompt.pipeline].append(prompt)
         for pipeline, prompts in self._queues.items():
@@ -199,22 +200,26 @@ class PrefillScheduler:
         delays = self._boards.get_delays(source) + COLUMN_DELAY_S * abs(columns - columns[source])
         return np.asarray(COPY_COST * delays)
 
-    def _consider_holders(self, prompt: Prompt) -> None:
-        """Take the prompt out of its pipeline's queue, if its prefix's holders would finish it sooner."""
+    def _consider_own_workers(self, prompt: Prompt) -> None:
+        """Take the prompt out of its pipeline's queue, if its prefix's holders or other lanes are quicker."""
         stream, pipeline = prompt.stream, prompt.pipeline
         assert pipeline is not None
-        if stream.copy_times is None or not stream.requirements.prefill_count:
-            prompt.holder_workers = ()
+        prompt.own_workers = ()
+        if not stream.requirements.prefill_count or (stream.copy_times is None and not prompt.is_urgent):
             return
-        others = (set(item.holder_workers) for item in self._prompts.values() if item is not prompt)
+        others = (set(item.own_workers) for item in self._prompts.values())
         prompt_counts = np.bincount(np.fromiter(chain(*others), np.int64), minlength=len(self._boards.rings))
-        option = plan_holder_pipeline(self._cell, self._boards, stream, pipeline.region, prompt_counts)
-        copy_s = float(stream.copy_times[list(list_owners(pipeline.workers))].mean())
-        if option and option.duration_s < self._get_time(prompt, pipeline) + copy_s:
+        cell, boards, wait_s = self._cell, self._boards, self._get_time(prompt, pipeline)
+        if stream.copy_times is not None:
+            option = plan_holder_pipeline(cell, boards, stream, pipeline.region, prompt_counts)
+            copy_s = float(stream.copy_times[list(list_owners(pipeline.workers))].mean())
+            prompt.own_workers = option.workers if option and option.duration_s < wait_s + copy_s else ()
+        if prompt.is_urgent and not prompt.own_workers:
+            prompt.own_workers = plan_urgent_pipeline(
+                cell, boards, self._depths, prompt, wait_s, prompt_counts
+            )
+        if prompt.own_workers:
             self._queues[pipeline].remove(prompt)
-            prompt.holder_workers = option.workers
-        else:
-            prompt.holder_workers = ()
 
     def _get_time(self, prompt: Prompt, pipeline: Pipeline) -> float:
         return pipeline.slowdown * (prompt.work_s + prompt.get_queue_time(self._queues[pipeline]))
@@ -245,7 +250,7 @@ class PrefillScheduler:
         assert prompt.pipeline is not None
         stream, own_s = prompt.stream, prompt.pipeline.slowdown * prompt.work_s
         remaining_s = self._get_time(prompt, prompt.pipeline) if prompt.work_s else 0.0
-        prompt.lends_seat |= remaining_s - own_s > MIN_LENDING_WAIT_S and not prompt.holder_workers
+        prompt.lends_seat |= remaining_s - own_s > MIN_LENDING_WAIT_S and not prompt.own_workers
         prompt.lends_seat &= remaining_s > SEAT_LEAD_S
         stream.prefill.end_time = now + remaining_s
         self._cell.budget.add_workers(stream.requirements, workers)

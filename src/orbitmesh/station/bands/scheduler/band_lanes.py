@@ -7,6 +7,7 @@ import numpy as np
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.protocol.decode_messages import Group, Lane
+from orbitmesh.protocol.tiers import is_prefill_urgent
 from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands.scheduler import lane_search
@@ -17,7 +18,7 @@ from orbitmesh.station.bands.scheduler.row_budget import RowBudget
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledLane, ScheduledStream
 
 BLOCKED_SLOT_COST = 100.0
-"""For a stream that has its rows, the cost of a slot with a failed link or on the boards of another lane."""
+"""For a stream whose slot is due, the cost of a slot with a failed link or on the boards of another lane."""
 VACANCY_TIMEOUT_S = 3.0
 """After this time, a stream shares its lane's boards with the lane that has not vacated them."""
 LINK_TIME_BUDGET_S = 2 / 3 * IDLE_TIMEOUT_S
@@ -60,7 +61,7 @@ class BandLanes:
         streams = np.array([(context, 1, remaining_s, ANY_BASE_INDEX, False)], LANE_DTYPE)
         ring_count = len(self._members)
         slot_counts = [0 if stream in lane.streams else ring_count - len(lane.streams) for lane in self.lanes]
-        if not stream.requirements.prefill_count:
+        if _is_slot_due(stream):
             column_costs = column_costs + BLOCKED_SLOT_COST * self._find_blocked_base_indexes(slot_counts)
         if stream.lane and stream.lane.has_detour:
             # A move restarts a pass on a detour, so moves from one detour to another would never finish it.
@@ -103,14 +104,14 @@ class BandLanes:
         return [lane for lane in self.lanes if _has_detour(lane, delays) and lane.list_decoding_streams()]
 
     def list_blocked_streams(self) -> list[ScheduledStream]:
-        """Return the streams that have their rows, and cannot start on the lane that they wait for."""
+        """Return the streams whose slot is due, and that cannot start on the lane that they wait for."""
         delays = self._view.get_live_delays(self.index).tolist()
         return [
             stream
             for lane in self.lanes
             if not lane.is_vacant or _has_detour(lane, delays)
             for stream in lane.streams
-            if not stream.requirements.prefill_count
+            if _is_slot_due(stream)
             and (stream.next_lane is lane or stream.requirements.ready_holders is None)
         ]
 
@@ -297,6 +298,12 @@ def compile_searches(model: GroupModel) -> None:
     lane_search.choose_groups(
         *arguments[:2], np.ones((1, 1)), lanes, np.ones((1, 1, 2), bool), np.array([[[0, 2]]])
     )
+
+
+def _is_slot_due(stream: ScheduledStream) -> bool:
+    """Return whether the stream has its rows, or will have them before a blocked slot is likely to clear."""
+    count = stream.requirements.prefill_count
+    return not count or is_prefill_urgent(stream.requirements.tier, count)
 
 
 def _has_detour(lane: ScheduledLane, delays: list[list[float]]) -> bool:

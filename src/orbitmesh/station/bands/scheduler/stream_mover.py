@@ -100,10 +100,10 @@ class StreamMover:
         self._blocked_streams.update(band.list_blocked_streams())
 
     def _move_delayed_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
-        """Move streams off detours, former replicas and blocked slots, those with the fewest rows first."""
+        """Move streams off detours, former replicas and blocked slots, by tier and then by fewest rows."""
         moving_count = sum(bool(stream.next_lane) or stream.is_reassigned for stream in streams)
         limit = get_move_limit(len(streams))
-        streams = sorted(streams, key=lambda item: item.requirements.context_length)
+        streams = sorted(streams, key=lambda item: (item.requirements.tier, item.requirements.context_length))
         self._move_quota = FAILOVER_LIMIT_FACTOR * limit - moving_count
         for stream in streams:
             is_on_replica = stream.lane and stream.lane.is_failover and stream.requirements.ready_holders
