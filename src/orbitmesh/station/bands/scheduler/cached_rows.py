@@ -13,6 +13,9 @@ from orbitmesh.station.bands.scheduler.row_budget import count_member_layers
 
 HIDDEN_COPY_S = 2.0
 """A copy of up to this time overlaps even a short prefill. Only a longer one makes work go to the rows."""
+COPY_WAIT_COST_PER_S = 60.0
+"""The cost of a first token that waits for a copy. A long context's slots differ by this much for 5 ms per
+token, which adds up to a second over a typical reply."""
 
 
 def get_ring_copy_time(context: NodeContext, plan: LanePlan, row_count: int) -> float:

@@ -12,7 +12,7 @@ from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
-from orbitmesh.station.bands.scheduler.cached_rows import HIDDEN_COPY_S, estimate_copy_times
+from orbitmesh.station.bands.scheduler.cached_rows import COPY_WAIT_COST_PER_S, HIDDEN_COPY_S, estimate_copy_times
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.fleet_view import PLANNING_HORIZON_S
 from orbitmesh.station.bands.scheduler.lane_search import ANY_BASE_INDEX, PRICING_DTYPE
@@ -24,9 +24,6 @@ NO_ROUTE_DELAY_S = 1e4
 """A slot that the station will soon lose costs as much as half this delay, which is more than any other."""
 COPY_COST_PER_ROW_S = 0.012
 """The cost of copying one position's rows over one second of route delay."""
-COPY_WAIT_COST_PER_S = 60.0
-"""The cost of a first token that waits for a copy. A long context's slots differ by this much for 5 ms per
-token, which adds up to a second over a typical reply."""
 DETOUR_COST_PER_S = 1000.0
 """The cost of the route delay from a lane on a detour. Each pair's link on the way slows the copy of the
 rows, during which every token is late (journal/token-tail.md)."""

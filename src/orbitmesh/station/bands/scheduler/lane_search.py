@@ -35,6 +35,7 @@ LANE_DTYPE: Final = np.dtype(
         ("remaining_s", np.float64),
         ("base_index", np.int64),
         ("is_decoding", np.bool_),
+        ("copy_cost", np.float64),  # Added to CHANGE_COST if a first token would wait for a new holder.
     ]
 )
 ANY_BASE_INDEX: Final = -1
@@ -115,7 +116,7 @@ def _price_base_indexes(
         end_s = max(link_ends_s[start], 0.0)
         extra_cost = lane.stream_count * POLE_COST * max(1 - end_s / lane.remaining_s, 0.0)
         distance = 0 if lane.base_index == ANY_BASE_INDEX else abs(start - lane.base_index)
-        cost = pair_cost + extra_cost + CHANGE_COST * distance
+        cost = pair_cost + extra_cost + (CHANGE_COST + lane.copy_cost) * distance
         has_link_before, has_link_after = _find_adjacent_links(delays, start)
         cost += DEAD_END_COST * lane.stream_count * (2 - has_link_before - has_link_after)
         costs[start, PAIR] = cost + NO_FALLBACK_COST * lane.stream_count
@@ -128,7 +129,7 @@ def _price_base_indexes(
             )
             gain = pair_cost - lane.stream_count * _price_token(pricing, pricing.layer_count * layer_s)
             # The base index may be either pair of the three.
-            saved_cost = CHANGE_COST if start < lane.base_index else 0.0
+            saved_cost = CHANGE_COST + lane.copy_cost if start < lane.base_index else 0.0
             if delays[start] < np.inf and pricing.mirror_count:
                 costs[start, TRIPLE] = cost - saved_cost - THIRD_AVAILABILITY * gain + pricing.board_price
     return costs

@@ -120,3 +120,8 @@ class ScheduledLane:
         return [
             item for item in self.streams if item.lane is self and item.requirements.ready_holders is not None
         ]
+
+    def get_copy_time(self) -> float:
+        """Return the longest copy for which a first token would wait if the lane had other holders."""
+        times = (item.copy_times.max() for item in self.streams if item.copy_times is not None)
+        return float(max(times, default=0.0)) if self.message else 0.0
