@@ -33,7 +33,7 @@ def test_stream_joins_no_slow_lane_to_save_boards_that_the_lane_would_release(ex
     assert base_index == ANY_BASE_INDEX if joins else delays[base_index] == 0 < base_index
 
 
-@pytest.mark.parametrize("link_count", [1, 2])
+@pytest.mark.parametrize("link_count", [1, 2, 3])
 def test_stream_always_joins_the_only_lane_of_a_short_ring(link_count):
     """The costs of so few links are as large as two lane records, and would overwrite freed ones."""
     pricings = np.array([(1, 0, 1, 0, 1, 1000, BOARD_PRICE, 1)], PRICING_DTYPE)

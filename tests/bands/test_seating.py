@@ -17,6 +17,7 @@ from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
 from orbitmesh.station.bands.prefill.layout import PipelineLayout
 from orbitmesh.station.bands.prefill.scheduler import PrefillScheduler
+from orbitmesh.station.bands.scheduler.fleet_view import PLANNING_HORIZON_S
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from tests.support.band_coverage import wrap_method
@@ -76,6 +77,21 @@ def test_streams_whose_links_have_ended_precede_all_new_ones_except_priority(tin
     streams = [create_requirements(key) for key in placements if key != ended_key]
     new_placements = driver.place_streams([*streams, replace(create_requirements(200), tier=tier)])
     assert len(placements) < 200 and (200 in new_placements) == (tier == PRIORITY_TIER)
+
+
+@pytest.mark.parametrize(("cached_count", "keeps_holders"), [(300, False), (1500, True)])
+def test_lane_keeps_its_holders_while_a_first_token_waits_for_a_long_copy(
+    tiny_model, cached_count, keeps_holders
+):
+    driver = SchedulerDriver(tiny_model, "links.rate_mbit_s=200")
+    streams = [replace(create_requirements(0, context_length=cached_count), row_capacity=3000)]
+    first = driver.place_streams(streams)[0]
+    view = driver.scheduler.view
+    band, _, column = view.coordinates[first.lane.groups[0][0]]
+    # The lane's links end before the reply does, so the adjacent columns are slightly cheaper.
+    view.link_ends_s[band, column : column + len(first.lane.groups[0]) - 1] = PLANNING_HORIZON_S + 1
+    driver.scheduler._allocator.invalidate_bands([band])
+    assert (driver.place_streams(streams)[0].holders == first.holders) == keeps_holders
 
 
 def test_stream_that_fits_nowhere_blocks_no_other(tiny_model):

@@ -140,6 +140,27 @@ def test_bulk_packets_beyond_the_contact_volume_take_another_link():
     assert mesh.sum_status("rerouted_packets") == 0
 
 
+@pytest.mark.parametrize("is_multipath", [False, True])
+def test_multipath_packets_go_around_a_relay_s_congested_link(mesh, is_multipath):
+    """The routes of both sources are unique, and share the link from A + 1 to A + 2."""
+    packet_count, packet_s = 200, mesh.costs.get_transmission_time(16 * 16_384)
+    for index in range(packet_count):
+        for source in (A, A + 1):
+            mesh.send(source, A + 3, 2 * index + source - A, 16, True, is_multipath=is_multipath)
+        mesh.run_for(packet_s)
+    mesh.run_for(1)
+    assert sorted(mesh.get_delivered_ids()) == list(range(2 * packet_count))
+    assert (mesh.deliveries[-1][0] < 1.4 * packet_count * packet_s) == is_multipath
+
+
+def test_multipath_packets_wait_if_every_route_is_congested(mesh):
+    for index in range(200):
+        mesh.send(A, B, index, 16, True, is_multipath=True)
+    mesh.run_for(1)
+    assert sorted(mesh.get_delivered_ids()) == list(range(200))
+    assert max(len(frame.packet.failed_links) for *_, frame, _ in mesh.frames if frame.packet) < 12
+
+
 @pytest.mark.parametrize("antenna_count", [1, 4])
 def test_traffic_continues_through_ground_handovers(antenna_count):
     mesh = FakeMesh(overrides=[f"ground.antenna_count={antenna_count}"])

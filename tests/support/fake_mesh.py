@@ -131,8 +131,8 @@ class FakeMesh:
                 timer.callback(*timer.arguments)
         self.now = end_time
 
-    def send(self, source, destination, request_id=0, row_count=0, is_bulk=False):
-        self.networks[source].send(destination, RowsReply(request_id, row_count, b""), is_bulk)
+    def send(self, source, destination, request_id=0, row_count=0, is_bulk=False, **options):
+        self.networks[source].send(destination, RowsReply(request_id, row_count, b""), is_bulk, **options)
 
     def set_cut(self, a, b, is_cut=True):
         update = self._cut_directions.update if is_cut else self._cut_directions.difference_update

@@ -9,13 +9,15 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.frames import Packet, get_link_key
 from orbitmesh.routing.link import Link
-from orbitmesh.routing.relay import MAX_FAILED_LINKS
+from orbitmesh.routing.relay import CONGESTED_PACKET_COUNT, MAX_FAILED_LINKS
 from orbitmesh.routing.routes import BUCKET_S, SHORT_BUCKET_S, RouteTable
 
 SILENCE_HOP_DIVISOR: Final = 4
 """A reroute from a silent neighbor uses up this fraction of the hop limit. The packet may have arrived
 there, and copies that could be copied without bound would keep a saturated host saturated."""
 MAX_RETURN_HOP_COUNT: Final = 8
+MAX_BYPASSED_LINKS: Final = 8
+"""A multipath packet with this many failed links waits in a congested queue. It would only add load."""
 MAX_HELD_PACKETS: Final = 256
 HOLD_TIMEOUT_S: Final = 0.5
 
@@ -99,6 +101,8 @@ class Forwarder:
             link = self._assign_route(packet, tuple(sorted(self._usable_links)))
             if link is None:
                 return False
+        if packet.is_multipath and _is_congested(link):
+            link = self._bypass_congestion(packet) or link
         packet.route = packet.route[1:]
         packet.hop_count += 1
         if packet.is_bulk:
@@ -106,6 +110,14 @@ class Forwarder:
         else:
             link.channel.send_packet(packet)
         return True
+
+    def _bypass_congestion(self, packet: Packet) -> Link | None:
+        """Give the packet a route that starts on a link without congestion, if there is one."""
+        if len(packet.failed_links) >= MAX_BYPASSED_LINKS:
+            return None
+        byte_count, links = packet.get_charged_bytes(), self._usable_links.items()
+        first_hops = [hop for hop, link in links if not _is_congested(link) and link.has_volume(byte_count)]
+        return self._assign_route(packet, tuple(sorted(first_hops)), (BUCKET_S,))
 
     def _discard_route(self, packet: Packet, failed_neighbor: int) -> None:
         self._counters.rerouted_packets += 1
@@ -165,6 +177,10 @@ class Forwarder:
         if self._has_hold_timer:
             expiry_time = self._held_packets[0][0]
             self._environment.call_at(expiry_time, self._expire_held_packets, expiry_time)
+
+
+def _is_congested(link: Link) -> bool:
+    return link.bulk_queue.packet_count >= CONGESTED_PACKET_COUNT
 
 
 def _add_failed_links(packet: Packet, keys: tuple[int, ...]) -> None:

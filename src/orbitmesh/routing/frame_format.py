@@ -23,6 +23,7 @@ BULK_FLAG: Final = 1
 LAZY_FLAG: Final = 2
 REPEATED_FLAG: Final = 4
 SECOND_ATTEMPT_FLAG: Final = 8
+MULTIPATH_FLAG: Final = 16
 PACKET_HEADER_DTYPE: Final = np.dtype(
     [
         ("source", "<u2"),

@@ -10,6 +10,7 @@ BULK_FLAG: Final = frame_format.BULK_FLAG
 LAZY_FLAG: Final = frame_format.LAZY_FLAG
 REPEATED_FLAG: Final = frame_format.REPEATED_FLAG
 SECOND_ATTEMPT_FLAG: Final = frame_format.SECOND_ATTEMPT_FLAG
+MULTIPATH_FLAG: Final = frame_format.MULTIPATH_FLAG
 HEADER_SIZE: Final[int] = frame_format.PACKET_HEADER_SIZE
 PacketHeader = tuple[int, int, int, int, int, int, int, int]
 _HEADER: Final = struct.Struct(
@@ -33,6 +34,7 @@ class Packet:
         hop_count: int = 0,
         failed_links: tuple[int, ...] = (),
         is_second_attempt: bool = False,
+        is_multipath: bool = False,
     ) -> None:
         self.source = source
         self.destination = destination
@@ -50,6 +52,8 @@ class Packet:
         """The unusable links of the nodes that have chosen a route for this packet.
         The key of a link from a node to itself stands for all links of that node."""
         self.is_second_attempt = is_second_attempt
+        self.is_multipath = is_multipath
+        """Whether this bulk packet leaves its route at a congested link, which then counts as failed."""
 
     def get_charged_bytes(self) -> int:
         return len(self.payload) + self.extra_bytes
@@ -61,6 +65,7 @@ def encode_packet(packet: Packet) -> bytes:
         + LAZY_FLAG * packet.is_lazy
         + REPEATED_FLAG * packet.is_repeated
         + SECOND_ATTEMPT_FLAG * packet.is_second_attempt
+        + MULTIPATH_FLAG * packet.is_multipath
     )
     payload, route, links = packet.payload, packet.route, packet.failed_links
     data: bytes = _pack_header(
@@ -95,6 +100,7 @@ def decode_packet(data: bytes, offset: int = 0) -> Packet:
         hop_count,
         tuple(array("I", data[offset + HEADER_SIZE : start])) if link_count else (),
         flags & SECOND_ATTEMPT_FLAG != 0,
+        flags & MULTIPATH_FLAG != 0,
     )
 
 

@@ -96,11 +96,13 @@ class Network:
         is_bulk: bool = False,
         is_repeated: bool = False,
         is_lazy: bool = False,
+        is_multipath: bool = False,
     ) -> None:
         """Send a message. A bulk message uses only idle link time, and should be under 512 KiB charged.
 
         is_repeated suits a small message that a token waits for (Packet.is_repeated). is_lazy treats
-        the message as a LazyMessage, and between ground nodes lets it wait for a batch.
+        the message as a LazyMessage, and between ground nodes lets it wait for a batch. is_multipath lets
+        a bulk message go around congested links, at the price of more hops and more reordering.
         """
         if self.send_observer is not None:
             self.send_observer(destination, message)
@@ -118,6 +120,7 @@ class Network:
         is_lazy = is_lazy or is_bulk or isinstance(message, LazyMessage)
         is_repeated = is_repeated or (self._repeats_chunks and isinstance(message, PrefillChunk))
         packet = Packet(self._source_id, destination, payload, extra_bytes, is_bulk, is_lazy, is_repeated)
+        packet.is_multipath = is_bulk and is_multipath
         self._send_packet(packet)
 
     def send_at(

@@ -14,9 +14,12 @@ from orbitmesh.model.kernels.arithmetic import compile_inline
 from orbitmesh.pointers import copy_memory, get_data_address, view_memory
 from orbitmesh.routing.bulk_state import MAX_QUEUED_PACKETS, count_charged_bytes
 from orbitmesh.routing.channel_state import WINDOW_SIZE, view_channel
-from orbitmesh.routing.frame_format import BULK_FLAG, view_packet
+from orbitmesh.routing.frame_format import BULK_FLAG, MULTIPATH_FLAG, view_packet
 
 MAX_FAILED_LINKS: Final = 48
+CONGESTED_PACKET_COUNT: Final = 16
+"""A link whose bulk queue has this many packets is congested. The window of one copy between neighbors is
+smaller (journal/kv-pages.md)."""
 BULK_GAP_BYTES: Final = 1024
 """A link stays free for the time of this size before each bulk frame. A small frame that arrives right after
 the bulk frame then overtakes it. Without the gap, it would wait for the same frame at every hop."""
@@ -107,7 +110,8 @@ def choose_next_channel(table: int, frame: Any, packet_offset: int, now: float) 
         gap_bytes = (state.bulk_packet_count + 1) * BULK_GAP_BYTES
         byte_count = gap_bytes + state.queued_bulk_bytes + count_charged_bytes(address + packet_offset)
         end_time = max(now, state.idle_time) + byte_count * state.seconds_per_byte
-        is_free = is_free and state.bulk_packet_count < MAX_QUEUED_PACKETS and end_time <= state.closing_time
+        max_count = CONGESTED_PACKET_COUNT if packet.flags & MULTIPATH_FLAG else MAX_QUEUED_PACKETS
+        is_free = is_free and state.bulk_packet_count < max_count and end_time <= state.closing_time
     return channel if is_free else 0
 
 

@@ -193,13 +193,16 @@ class RowTransfers:
             return
         senders = (*request.earlier_senders, sender)
         requester = senders[0]
+        # The copies of a long prefix start at once from a few satellites, and first tokens wait for them.
+        prefix = request.prefix
+        is_multipath = prefix is not None and (prefix.page_index + 1) * PAGE_ROW_COUNT >= MIN_TREE_ROW_COUNT
         refused_ids: list[int] = []
         forwarded_ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
         for part in request.ranges:
             if stream is None or stream.get_chain_digest(part.digest_row_count) != part.chain_digest:
                 refused_ids.append(part.request_id)
             elif self._has_longer_backup(request.stream_id, stream, part):
-                self._send_rows(requester, get_backup_id(request.stream_id), part)
+                self._send_rows(requester, get_backup_id(request.stream_id), part, is_multipath)
             elif (owner := self._find_awaited_owner(request, stream, part)) is not None:
                 if owner == self.environment.node_id:
                     single = structs.replace(request, ranges=[part])
@@ -214,10 +217,10 @@ class RowTransfers:
                 part.digest_row_count <= stream.layers[part.layer].row_count
                 or (request.may_wait and self._is_copying(stream))
             ):
-                send_rows = partial(self._send_rows, requester, request.stream_id, part)
+                send_rows = partial(self._send_rows, requester, request.stream_id, part, is_multipath)
                 stream.layers[part.layer].wait_for_rows(part.end_row, send_rows)
             elif stream.layers[part.layer].row_count > part.first_row:
-                self._send_rows(requester, request.stream_id, part)
+                self._send_rows(requester, request.stream_id, part, is_multipath)
             else:
                 refused_ids.append(part.request_id)
         if refused_ids:
@@ -248,7 +251,7 @@ class RowTransfers:
         is_longer = row_count > max(own_count, part.first_row)
         return is_longer and backup.get_chain_digest(row_count) == stream.get_chain_digest(row_count)
 
-    def _send_rows(self, requester: int, stream_id: str, part: RowRange) -> None:
+    def _send_rows(self, requester: int, stream_id: str, part: RowRange, is_multipath: bool) -> None:
         stream = self._cache.get_stream(stream_id)
         assert stream is not None
         layer = stream.layers[part.layer]
@@ -257,7 +260,7 @@ class RowTransfers:
         token_ids = stream.read_tokens(part.first_row, end_row) if is_pending else ()
         reply = RowsReply(part.request_id, row_count, layer.read_rows(part.first_row, end_row), token_ids)
         is_bulk = row_count > MAX_PRIORITY_ROW_COUNT or row_count == self.chunk_row_count
-        self.network.send(requester, reply, is_bulk=is_bulk and not part.is_probe)
+        self.network.send(requester, reply, is_bulk=is_bulk and not part.is_probe, is_multipath=is_multipath)
 
     def _handle_reply(self, holder: int, reply: RowsReply) -> None:
         copy = self.copies.get(reply.request_id)

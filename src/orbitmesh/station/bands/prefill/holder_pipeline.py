@@ -58,7 +58,8 @@ def plan_holder_pipeline(
     center = stream.placement.lane.groups[0][0]
     if not is_holder[center] and requirements.anchor in cell.view.coordinates:
         center = requirements.anchor
-    shares = boards.idle_shares / (1 + prompt_counts + boards.is_pinned)
+    # Another prompt on a board counts twice: it delays this one, and is delayed by it.
+    shares = boards.idle_shares / (1 + 2 * prompt_counts + boards.is_pinned)
     shares[(boards.get_penalties(region) > 0) | (boards.idle_shares <= MIN_IDLE_SHARE)] = 0
     shares[list(requirements.full_satellites)] = 0
     layer_rings, count = cell.plans[0].layer_stage_indexes, requirements.prefill_count

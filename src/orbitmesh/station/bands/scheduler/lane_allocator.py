@@ -12,7 +12,11 @@ from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
-from orbitmesh.station.bands.scheduler.cached_rows import COPY_WAIT_COST_PER_S, HIDDEN_COPY_S, estimate_copy_times
+from orbitmesh.station.bands.scheduler.cached_rows import (
+    COPY_WAIT_COST_PER_S,
+    HIDDEN_COPY_S,
+    estimate_copy_times,
+)
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.fleet_view import PLANNING_HORIZON_S
 from orbitmesh.station.bands.scheduler.lane_search import ANY_BASE_INDEX, PRICING_DTYPE
