@@ -85,6 +85,18 @@ def test_recovery_figures_cover_the_exposed_streams_and_the_worst_window(tiny_mo
     assert (fault["lowest_output_tokens_per_s"], fault["lowest_output_share"]) == (1.05, 0.508)
 
 
+def test_worst_window_of_a_fault_ends_at_the_next_fault(tiny_model):
+    requests = [
+        create_request(tiny_model, list(range(1, 120))),
+        create_request(tiny_model, list(range(1, 91)), 1),
+    ]
+    history = create_test_history(tiny_model, requests, duration_s=120)
+    body = {"action": "kill", "nodes": ["sat-00-00"]}
+    history.faults.extend(FaultRecord(time_s=time_s, fault=body) for time_s in (60, 85, 90))
+    faults = compute_figures(history, set())["faults"]
+    assert [fault["lowest_output_tokens_per_s"] for fault in faults] == [2, 1, 1]
+
+
 def test_host_figures_use_wall_time_and_flag_lateness(tiny_model):
     history = create_test_history(tiny_model, [], overrides=["emulation.time_scale=2"])
     history.header.driver, history.footer.lateness_p99_ms = "processes", 5.1

@@ -257,12 +257,17 @@ def _compute_fault_figures(history: History, record: FaultRecord, gaps: Gaps) ->
 
 
 def _compute_output_loss(history: History, fault_time_s: float) -> dict[str, float | None]:
-    """Compare the worst OUTPUT_WINDOW_S after the fault with the MINUTE_S before it, without the warm-up."""
+    """Compare the worst OUTPUT_WINDOW_S after the fault with the MINUTE_S before it, without the warm-up.
+
+    The windows end at the first later fault that leaves time for one.
+    """
     start_s = max(history.workload.warmup_s, fault_time_s - MINUTE_S)
+    later_times_s = [item.time_s for item in history.faults if item.time_s >= fault_time_s + OUTPUT_WINDOW_S]
+    end_s = min([history.footer.ended_s, *later_times_s])
     arrivals_s = _sort_arrivals(history)
     # The count of a window is least when it starts at the fault, or just after an arrival.
     starts_s = np.append(fault_time_s, arrivals_s[arrivals_s > fault_time_s])
-    starts_s = starts_s[starts_s + OUTPUT_WINDOW_S <= history.footer.ended_s]
+    starts_s = starts_s[starts_s + OUTPUT_WINDOW_S <= end_s]
     counts = np.diff(np.searchsorted(arrivals_s, [starts_s, starts_s + OUTPUT_WINDOW_S], "right"), axis=0)
     lowest_rate = int(counts.min()) / OUTPUT_WINDOW_S if counts.size else None
     earlier_count = np.count_nonzero((arrivals_s > start_s) & (arrivals_s <= fault_time_s))
