@@ -5,7 +5,7 @@
 Each launcher has its own loopback address. The signals reach the launcher and all its processes, and the
 replacement starts with an empty state directory. Times are emulated seconds. The exit status is 1 if a
 promise is violated, if the replacement does not join, or if a fault misses MIN_RECOVERED_SHARES or
-MIN_OUTPUT_SHARE.
+MIN_OUTPUT_SHARE. With --cpu-share, the host is starved instead of paused.
 """
 
 import argparse
@@ -39,6 +39,7 @@ from orbitmesh.scenario.loading import load_scenario
 MIN_RECOVERED_SHARES = {"10_s": 0.95, "30_s": 1.0}
 MIN_OUTPUT_SHARE = 0.8
 REPLACEMENT_DELAY_S = 10.0
+DUTY_CYCLE_S = 0.1
 
 
 class Launchers:
@@ -78,12 +79,11 @@ class Launchers:
             if not any(line.startswith(b"ready") for line in process.stdout):
                 sys.exit(f"host-{index} did not start; see its log in {self._options.output_directory}")
 
-    def send_signal(self, index, signal_number):
+    def list_processes(self, index):
         with suppress(psutil.NoSuchProcess):
             launcher = psutil.Process(self.processes[index].pid)
-            for process in [launcher, *launcher.children(recursive=True)]:
-                with suppress(psutil.NoSuchProcess):
-                    process.send_signal(signal_number)
+            return [launcher, *launcher.children(recursive=True)]
+        return []
 
     def get_status(self):
         return httpx.get(f"{self.admin_url}/status", timeout=60).raise_for_status().json()
@@ -91,7 +91,7 @@ class Launchers:
     def stop_launchers(self):
         for index, process in self.processes.items():
             if process.poll() is None:
-                self.send_signal(index, signal.SIGCONT)
+                send_signal(self.list_processes(index), signal.SIGCONT)
                 process.terminate()
         for process in self.processes.values():
             with suppress(subprocess.TimeoutExpired):
@@ -99,29 +99,41 @@ class Launchers:
             process.kill()
 
 
+def send_signal(processes, signal_number):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+
+
 def inject_faults(launchers, options, scenario, stop_event):
     """Return a FaultRecord for the pause and for the kill, with the cluster's times."""
     index, time_scale, records = options.lost_host, scenario.emulation.time_scale, []
     start_time, status = time.monotonic(), launchers.get_status()
     orbit_time_s = status["time"]
-    pids = {process.pid for process in psutil.Process(launchers.processes[index].pid).children(True)}
+    pids = {process.pid for process in launchers.list_processes(index)}
     nodes = [node["name"] for node in status["nodes"] if node["pid"] in pids]
 
     def sleep_until(time_s):
         if stop_event.wait(start_time + time_s * time_scale - time.monotonic()):
             raise InterruptedError
 
-    def inject_fault(action, signal_number, time_s, duration_s):
+    def inject_fault(action, signal_number, time_s, duration_s, cpu_share=0.0):
         sleep_until(time_s)
         fault = Fault(action=action, nodes=nodes, duration_s=duration_s)
         exposed_streams = list_exposed_streams(fault, scenario, launchers.get_status())
         now = orbit_time_s + (time.monotonic() - start_time) / time_scale
-        launchers.send_signal(index, signal_number)
+        processes, end_s = launchers.list_processes(index), now - orbit_time_s + duration_s
+        send_signal(processes, signal_number)
         records.append(FaultRecord(time_s=now, fault=fault.model_dump(), exposed_streams=exposed_streams))
-        sleep_until(now - orbit_time_s + duration_s)
+        while cpu_share and time.monotonic() < start_time + end_s * time_scale and not stop_event.is_set():
+            time.sleep((1 - cpu_share) * DUTY_CYCLE_S * time_scale)
+            send_signal(processes, signal.SIGCONT)
+            time.sleep(cpu_share * DUTY_CYCLE_S * time_scale)
+            send_signal(processes, signal_number)
+        sleep_until(end_s)
 
-    inject_fault("pause", signal.SIGSTOP, options.pause_time, options.pause_duration)
-    launchers.send_signal(index, signal.SIGCONT)
+    inject_fault("pause", signal.SIGSTOP, options.pause_time, options.pause_duration, options.cpu_share)
+    send_signal(launchers.list_processes(index), signal.SIGCONT)
     inject_fault("wipe", signal.SIGKILL, options.kill_time, REPLACEMENT_DELAY_S)
     launchers.processes[index].wait()
     launchers.start_launcher(index, f"--store-id={status['store_id']}")
@@ -153,11 +165,14 @@ def parse_options():
     parser.add_argument("--lost-host", type=int, default=0, help="Hosts 0 to 2 have the etcd members.")
     parser.add_argument("--pause-time", type=float, default=160)
     parser.add_argument("--pause-duration", type=float, default=60)
+    parser.add_argument("--cpu-share", type=float, default=0, help="The share of the pause for which it runs.")
     parser.add_argument("--kill-time", type=float, default=300)
     parser.add_argument("--port", type=int, help="The first of the admin ports, then of the stations' ports.")
     options = parser.parse_args()
     if options.host_count < 3 or not 0 <= options.lost_host < options.host_count:
         parser.error("--host-count must be at least 3, and greater than --lost-host")
+    if not 0 <= options.cpu_share < 1:
+        parser.error("--cpu-share must be at least 0, and less than 1")
     if not options.pause_time + options.pause_duration < options.kill_time <= options.duration - 30:
         parser.error("--kill-time must be after the pause, and at least 30 s before the end of --duration")
     return options
