@@ -41,6 +41,10 @@ def _send_no_shares(_loan: int, _lower: int, _upper: int, _now: float) -> int:
     return 0
 
 
+def _ignore_change() -> None:
+    pass
+
+
 class EmulatedEnvironment(NodeClock):
     """One incarnation of one node. Methods are bound directly to the parts, which saves a call per event."""
 
@@ -60,6 +64,8 @@ class EmulatedEnvironment(NodeClock):
         self.random = random
         self.disk = disk
         self.lateness_s = 0.0
+        self.starved_satellites: tuple[int, ...] = ()
+        self.handle_starvation_change: Callable[[], None] = _ignore_change
         self.store_refusal: str | None = None
         self._driver = driver
         self._has_links = node_id < context.nodes.stations.stop
@@ -114,6 +120,12 @@ class EmulatedEnvironment(NodeClock):
     def set_link_faults(self, faults: LinkFaults) -> None:
         self._terrestrial.is_isolated = faults.is_isolated
         self.links.set_faults(faults)
+
+    def set_starved_satellites(self, satellites: tuple[int, ...]) -> None:
+        if satellites != self.starved_satellites:
+            self.starved_satellites = satellites
+            handle_change = self.handle_starvation_change
+            handle_change()
 
     def get_report(self) -> NodeReport:
         return NodeReport(

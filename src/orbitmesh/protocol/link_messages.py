@@ -12,6 +12,8 @@ class LinkReport(LazyMessage):
     time: float
     failed_neighbors: tuple[int, ...]
     silent_neighbors: tuple[int, ...]
+    starved_satellites: tuple[int, ...] = ()
+    """As in the satellite's Environment. Few reports of a starved host arrive, so each names all."""
 
 
 class LinkReportAcknowledgement(LazyMessage):
@@ -38,6 +40,8 @@ class OutageNotice(LazyMessage):
 
     time: float
     satellites: frozenset[int]
+    starved_satellites: frozenset[int] = frozenset()
+    """A route leads through these only if it has no other way."""
 
 
 class FleetNotice(LazyMessage):

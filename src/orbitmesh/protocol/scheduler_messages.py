@@ -131,6 +131,8 @@ class Placements(Message):
     """The streams that need a slot or another one, and for which the cell has none."""
     unseated_keys: tuple[int, ...] = ()
     """The station's priority streams for which the last pass found no slot."""
+    starved_satellites: frozenset[int] = frozenset()
+    """Those that get no work, because their hosts lack CPU time."""
 
 
 SchedulerMessage = StationRequirements | CompleteListRequest | Placements

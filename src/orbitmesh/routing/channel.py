@@ -234,6 +234,7 @@ class Channel:
         excess_delay_s: float = self._functions.get_excess_delay(self.address, now)
         timeout_s: float = self.state.timeout_s + excess_delay_s
         host_delay_s = LATENESS_FACTOR * (self._environment.lateness_s - MAX_LATENESS_S)
+        has_retransmitted = False
         for transmission in self._list_transmissions():
             if transmission.deadline > now:
                 continue
@@ -253,11 +254,19 @@ class Channel:
                 transmission.attempt_count = 0
                 self._counters.dropped_packets += 1
                 continue
-            self._counters.retransmitted_frames += 1
-            packet = channel_state.read_packet(ctypes.addressof(transmission))
-            extra_bytes = decode_packet(packet).extra_bytes
-            idle_time = self._transmit_frame(_DATA_KIND, packet, extra_bytes, 1, transmission.sequence)
+            idle_time = now
+            if not (has_retransmitted and host_delay_s > 0):
+                has_retransmitted, idle_time = True, self._retransmit_frame(transmission)
             transmission.attempt_count += 1
             backoff_time = idle_time + timeout_s * transmission.attempt_count
             transmission.deadline = max(idle_time + timeout_s, min(backoff_time, silence_time))
+        if host_delay_s > 0:
+            for transmission in self._list_transmissions():
+                transmission.deadline = max(transmission.deadline, now + host_delay_s)
         self._functions.remove_finished(self.address)
+
+    def _retransmit_frame(self, transmission: Any) -> float:
+        self._counters.retransmitted_frames += 1
+        packet = channel_state.read_packet(ctypes.addressof(transmission))
+        extra_bytes = decode_packet(packet).extra_bytes
+        return self._transmit_frame(_DATA_KIND, packet, extra_bytes, 1, transmission.sequence)

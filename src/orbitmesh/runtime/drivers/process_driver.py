@@ -68,7 +68,7 @@ class ProcessDriver:
             SystemRandom(),
             self._clock.get_time(),
         )
-        self._read_link_faults()
+        self._read_host_state()
         self.environment.attach_node(deployment.create_node(self.environment))
         self._publish_status(self.environment.random.random())
         self._trim_heap(self.environment.random.random())
@@ -137,15 +137,16 @@ class ProcessDriver:
         environment = self.environment
         kind, source, arrival_time, payload = arrival
         if kind == FAULT_NOTICE_KIND:
-            environment.add_timer(arrival_time, self._read_link_faults)
+            environment.add_timer(arrival_time, self._read_host_state)
         else:
             handler = (
                 environment.receive_terrestrial if kind == TERRESTRIAL_KIND else environment.receive_frame
             )
             self.timers.add_timer(Timer(arrival_time, environment, handler, (source, payload)))
 
-    def _read_link_faults(self) -> None:
+    def _read_host_state(self) -> None:
         self.environment.set_link_faults(self._shared.link_faults.read_value(self._node_id) or LinkFaults())
+        self.environment.set_starved_satellites(self._shared.starved_satellites.read_value(0) or ())
 
     def _trim_heap(self, interval_share: float = 1.0) -> None:
         self.environment.add_timer(self.environment.time + interval_share * TRIM_INTERVAL_S, self._trim_heap)
@@ -155,7 +156,7 @@ class ProcessDriver:
         environment = self.environment
         delay_s = interval_share * self.status_interval_s / self._time_scale
         environment.add_timer(environment.time + delay_s, self._publish_status)
-        self._read_link_faults()  # The notice is lost if the socket buffer is full.
+        self._read_host_state()  # The notice is lost if the socket buffer is full.
         status = NodeStatus(
             "running", os.getpid(), self._incarnation, environment.get_report(), self.is_node_ready()
         )

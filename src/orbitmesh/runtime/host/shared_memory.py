@@ -81,6 +81,8 @@ class SharedMemory:
         """Written by the launcher."""
         self.accounts = SharedSlots(1, dict[str, Account])
         """Written by the launcher, unless no API key is required."""
+        self.starved_satellites = SharedSlots(1, tuple[int, ...])
+        """Written by the launcher: Environment.starved_satellites."""
         self.pids = memoryview(mmap.mmap(-1, node_count * 8)).cast("q")
         """Written by the supervisor; 0 while a node has no process."""
         self._lateness_counts = memoryview(mmap.mmap(-1, node_count * BIN_COUNT * 8)).cast("q")

@@ -30,6 +30,7 @@ from orbitmesh.runtime.host.options import LaunchOptions
 from orbitmesh.runtime.host.ports import HostPorts
 from orbitmesh.runtime.host.shared_memory import SharedMemory, create_shared_cache
 from orbitmesh.runtime.host.shared_timelines import SharedTimelines
+from orbitmesh.runtime.host.starvation import StarvationDetector
 from orbitmesh.runtime.host.state_directory import StateDirectory
 from orbitmesh.runtime.host.station_processes import StationProcesses
 from orbitmesh.runtime.launcher.admin.drains import Drains
@@ -182,7 +183,7 @@ class Launcher:
             rollouts.follow_record(),
             self._cluster.keys.watch_file(),
             self._sample_counters(),
-            self._adjust_priorities(),
+            self._follow_lateness(),
             self._programs.store.maintain_store(),
             self._programs.disk_errors.watch_errors(lambda: self._cluster.ready_time is not None),
         ]
@@ -411,16 +412,20 @@ class Launcher:
                 logger.error("%s", error)
         self._cluster.store_error = str(error)
 
-    async def _adjust_priorities(self) -> None:
+    async def _follow_lateness(self) -> None:
         """The start saturates any host briefly, and is ignored because a niceness may be irreversible."""
         while self._cluster.ready_time is None:
             await asyncio.sleep(POLL_INTERVAL_S)
         shared, satellites = self._programs.shared, self._cluster.deployment.context.nodes.satellites
         priority = SatellitePriority(shared.get_lateness_histogram())
+        starvation = StarvationDetector(shared.get_lateness_histogram())
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
+            histogram = shared.get_lateness_histogram()
+            if starvation.end_interval(histogram):
+                self._local_host.set_starved(starvation.is_starved)
             pids = [pid for node in satellites if (pid := shared.pids[node])]
-            priority.update_niceness(shared.get_lateness_histogram(), pids)
+            priority.update_niceness(histogram, pids)
 
     async def _sample_counters(self) -> None:
         while True:

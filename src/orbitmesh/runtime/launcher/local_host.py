@@ -17,6 +17,7 @@ from orbitmesh.emulation.faults import (
     NodeState,
     list_affected_nodes,
 )
+from orbitmesh.protocol.environment import MAX_STARVED_SHARE
 from orbitmesh.runtime.common.station_status import StationStatuses
 from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.host.forking import fork_process
@@ -155,6 +156,17 @@ class LocalHost:
             self.cleared_fault_ids.popitem(last=False)
         if record := self.faults.records.get(fault_id):
             self._end_fault(record)
+
+    def set_starved(self, is_starved: bool) -> None:
+        """Have the local satellites report this to the schedulers."""
+        satellites = self._programs.deployment.context.nodes.satellites
+        local_satellites = tuple(sorted(self._local_nodes.intersection(satellites)))
+        if not 0 < len(local_satellites) < MAX_STARVED_SHARE * len(satellites):
+            return  # The schedulers would ignore the reports.
+        logger.warning("this host %s", "is starved of CPU time" if is_starved else "takes work again")
+        self._shared.starved_satellites.write_value(0, local_satellites if is_starved else ())
+        for node in local_satellites:
+            send_fault_notice(self._book.inboxes[node], self._shared.clock.get_time())
 
     def get_node_status(self, node: int) -> NodeStatus:
         state = self.faults.get_node_state(node)

@@ -1,6 +1,7 @@
-"""Tells the scheduler and the neighbors which links have failed, and which neighbors are silent."""
+"""Tells the scheduler and the neighbors of failed links, and the scheduler of silences and starvation."""
 
 import math
+from functools import partial
 from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
@@ -25,7 +26,7 @@ class LinkReporter:
     """Both ends report a failed link, because one of them may be cut off.
 
     A report goes to one station after another until one acknowledges it, and is repeated while it names a
-    neighbor.
+    neighbor, or the satellite is starved.
     """
 
     def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
@@ -33,7 +34,7 @@ class LinkReporter:
         self._context = context
         self._network = network
         self._neighbors = context.contact_plan.get_neighbors(environment.node_id)
-        self._reported: tuple[tuple[int, ...], tuple[int, ...]] = ((), ())
+        self._reported: tuple[tuple[int, ...], ...] = ((), (), ())
         self._report_time = -math.inf
         self._timeout_s = ACKNOWLEDGEMENT_TIMEOUT_S
         self._timeout_times: dict[int, float] = {}
@@ -44,6 +45,7 @@ class LinkReporter:
 
     def _start_reports(self) -> None:
         self._network.subscribe_link_changes(self._handle_link_change)
+        self._environment.handle_starvation_change = partial(self._report_links, False)
         self._follow_schedule()
 
     def _follow_schedule(self) -> None:
@@ -68,7 +70,8 @@ class LinkReporter:
             for neighbor in neighbors
             if not network.is_link_usable(neighbor) and plan.is_scheduled(node_id, neighbor, now)
         )
-        state = (failed, tuple(filter(network.is_neighbor_silent, neighbors)))
+        silent = tuple(filter(network.is_neighbor_silent, neighbors))
+        state = (failed, silent, self._environment.starved_satellites)
         if state == self._reported and not is_repeat:
             return
         if failed != self._reported[0]:

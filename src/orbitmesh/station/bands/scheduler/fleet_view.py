@@ -1,6 +1,7 @@
 """What the scheduler knows about its cell's rings: their scheduled links, and the reported failures."""
 
 from collections.abc import Iterable, Mapping
+from itertools import chain
 
 import numpy as np
 
@@ -9,6 +10,7 @@ from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray, search_tree
 from orbitmesh.placement.bands.planner import get_ring_links
 from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.environment import MAX_STARVED_SHARE
 from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport
 from orbitmesh.station.bands.scheduler.cell_map import CellArea
 from orbitmesh.station.bands.scheduler.silent_regions import SilentRegions
@@ -17,6 +19,8 @@ REFRESH_INTERVAL_S = 2.0
 PLANNING_HORIZON_S = 20.0
 """A lane's base index needs links for this long, which leaves time to move its streams."""
 REPORT_LIFETIME_S = 2.5 * LINK_REPORT_INTERVAL_S
+STARVATION_DELAY_S = 1.0
+"""If all hosts are starved, most of them report within this time of the first."""
 
 
 class FleetView:
@@ -62,6 +66,10 @@ class FleetView:
         self._reports: dict[int, tuple[float, LinkReport]] = {}
         self._suspect_times: dict[int, float] = {}
         self._drained_nodes: frozenset[int] = frozenset()
+        self.starved_satellites: frozenset[int] = frozenset()
+        """The starved satellites that get no work and no routes."""
+        self._starvation_times: dict[int, float] = {}
+        """By satellite, since when it has been among a starved minority."""
         self._regions = SilentRegions(contact_plan)
         self._interior: frozenset[int] = frozenset()
         self._is_stale = True
@@ -128,6 +136,18 @@ class FleetView:
     def record_drains(self, nodes: frozenset[int]) -> set[int]:
         """Give nodes no work, though they still relay. Return the bands for which that is a change."""
         bands, self._drained_nodes = self._get_bands(nodes ^ self._drained_nodes), nodes
+        self._is_stale = self._is_stale or bool(bands)
+        return bands
+
+    def update_starvation(self, now: float) -> set[int]:
+        """Follow the reports of starved satellites. Return the bands for which that is a change."""
+        hosts = {report.starved_satellites for _, report in self._reports.values()}
+        reported = self.coordinates.keys() & chain(*hosts)
+        if len(reported) >= MAX_STARVED_SHARE * self.members.size:
+            reported.clear()
+        times = self._starvation_times = {key: self._starvation_times.get(key, now) for key in reported}
+        starved = frozenset(key for key, time in times.items() if now >= time + STARVATION_DELAY_S)
+        bands, self.starved_satellites = self._get_bands(starved ^ self.starved_satellites), starved
         self._is_stale = self._is_stale or bool(bands)
         return bands
 
@@ -271,7 +291,7 @@ class FleetView:
         is_cut_off = self._find_cut_off_satellites()
         self._is_usable = self._is_owned.copy()
         avoided = lost.union(self._suspect_times, self._drained_nodes, np.flatnonzero(is_cut_off).tolist())
-        self._is_usable[[key for key in avoided if key in self.coordinates]] = False
+        self._is_usable[[key for key in avoided | self.starved_satellites if key in self.coordinates]] = False
         if len(self._border) and is_cut_off.any():
             # A satellite with a route to the border is useless to the cell, but its rows can still be read.
             is_cut_off &= self._find_unreachable_satellites(self._border)

@@ -91,6 +91,7 @@ class BandScheduler:
 
     def schedule(self, now: float) -> Iterator[None]:
         """Bring every stream's placement up to date."""
+        self._allocator.invalidate_bands(self.view.update_starvation(now))
         self._allocator.invalidate_bands(self.view.update_regions(now))
         streams = [stream for streams in self._streams.values() for stream in streams.values()]
         self._allocator.update_reference_time([stream.requirements.context_length for stream in streams])
