@@ -105,6 +105,13 @@ def send_signal(processes, signal_number):
             process.send_signal(signal_number)
 
 
+def set_affinity(processes, cores):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess, ProcessLookupError):
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, cores)
+
+
 def inject_faults(launchers, options, scenario, stop_event):
     """Return a FaultRecord for the pause and for the kill, with the cluster's times."""
     index, time_scale, records = options.lost_host, scenario.emulation.time_scale, []
@@ -125,6 +132,8 @@ def inject_faults(launchers, options, scenario, stop_event):
         processes, end_s = launchers.list_processes(index), now - orbit_time_s + duration_s
         send_signal(processes, signal_number)
         records.append(FaultRecord(time_s=now, fault=fault.model_dump(), exposed_streams=exposed_streams))
+        if cpu_share:
+            set_affinity(processes, [max(os.sched_getaffinity(0))])
         while cpu_share and time.monotonic() < start_time + end_s * time_scale and not stop_event.is_set():
             time.sleep((1 - cpu_share) * DUTY_CYCLE_S * time_scale)
             send_signal(processes, signal.SIGCONT)
@@ -133,6 +142,7 @@ def inject_faults(launchers, options, scenario, stop_event):
         sleep_until(end_s)
 
     inject_fault("pause", signal.SIGSTOP, options.pause_time, options.pause_duration, options.cpu_share)
+    set_affinity(launchers.list_processes(index), os.sched_getaffinity(0))
     send_signal(launchers.list_processes(index), signal.SIGCONT)
     inject_fault("wipe", signal.SIGKILL, options.kill_time, REPLACEMENT_DELAY_S)
     launchers.processes[index].wait()
@@ -165,7 +175,9 @@ def parse_options():
     parser.add_argument("--lost-host", type=int, default=0, help="Hosts 0 to 2 have the etcd members.")
     parser.add_argument("--pause-time", type=float, default=160)
     parser.add_argument("--pause-duration", type=float, default=60)
-    parser.add_argument("--cpu-share", type=float, default=0, help="The share of the pause for which it runs.")
+    parser.add_argument(
+        "--cpu-share", type=float, default=0, help="The host's share of one core in the pause."
+    )
     parser.add_argument("--kill-time", type=float, default=300)
     parser.add_argument("--port", type=int, help="The first of the admin ports, then of the stations' ports.")
     options = parser.parse_args()

@@ -94,7 +94,7 @@ def test_worst_window_of_a_fault_ends_at_the_next_fault(tiny_model):
     body = {"action": "kill", "nodes": ["sat-00-00"]}
     history.faults.extend(FaultRecord(time_s=time_s, fault=body) for time_s in (60, 85, 90))
     faults = compute_figures(history, set())["faults"]
-    assert [fault["lowest_output_tokens_per_s"] for fault in faults] == [2, 1, 1]
+    assert [fault["lowest_output_tokens_per_s"] for fault in faults] == [2, 0.95, 0.95]
 
 
 def test_host_figures_use_wall_time_and_flag_lateness(tiny_model):

@@ -118,6 +118,19 @@ def test_late_node_waits_longer_before_it_calls_a_neighbor_silent(mesh, lateness
     assert mesh.networks[A].is_neighbor_silent(B)
 
 
+@pytest.mark.parametrize("lateness_s", [0.0, 0.05])
+def test_late_node_retransmits_one_frame_per_timeout(mesh, lateness_s):
+    mesh.environments[A].lateness_s = lateness_s
+    mesh.muted_directions = {(B, A)}
+    for _ in range(20):
+        mesh.send(A, B)
+        mesh.run_for(0.002)
+    mesh.run_for(1)
+    assert mesh.networks[A].is_neighbor_silent(B)
+    retransmission_count = mesh.networks[A].get_status()["retransmitted_frames"]
+    assert retransmission_count == 2 if lateness_s else retransmission_count >= 40
+
+
 def test_copies_from_false_silence_die_out(mesh):
     """Acknowledgements take longer than any timeout, so every hop both delivers and reroutes."""
     mesh.max_jitter_s = 6.0

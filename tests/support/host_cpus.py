@@ -9,6 +9,7 @@ import numpy as np
 
 from orbitmesh.emulation.environment import EmulatedEnvironment
 from orbitmesh.protocol.chunk_format import is_chunk
+from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.runtime.drivers.process_driver import PAUSE_THRESHOLD_S
 from orbitmesh.runtime.host.lateness import (
     BIN_COUNT,
@@ -78,10 +79,10 @@ class HostCpus:
         """Do what each host's launcher does."""
         self._simulation.call_at(self._loop.now + SAMPLE_INTERVAL_S, self._end_interval)
         for host in self.hosts:
-            if host.starvation.end_interval(host.histogram.copy()):
-                starved = tuple(host.satellites) if host.starvation.is_starved else ()
+            if (detector := host.starvation).end_interval(host.histogram.copy()):
+                state = Starvation(tuple(host.satellites), detector.is_late) if detector.is_starved else None
                 for environment in filter(None, map(self._loop.environments.__getitem__, host.satellites)):
-                    environment.add_timer(self._loop.now, environment.set_starved_satellites, (starved,))
+                    environment.add_timer(self._loop.now, environment.set_starvation, (state,))
 
     def _count_payloads(self, network):
         intercept_payload = network.intercept_payload

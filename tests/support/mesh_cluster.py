@@ -77,13 +77,14 @@ class MeshCluster(SteppedSimulation):
         seed: int = 0,
         impairments: Impairments | None = None,
         plan: Plan | None = None,
+        check_pieces: bool = True,
     ) -> None:
         """plan replaces the planner's first plan."""
         scenario = load_scenario("small", overrides)
         deployment = create_deployment(scenario, checkpoint, placement, seed)
         if plan:
             deployment = replace(deployment, placement="fixed", initial_plan=plan)
-        super().__init__(scenario, checkpoint, placement, seed, impairments, deployment)
+        super().__init__(scenario, checkpoint, placement, seed, impairments, deployment, check_pieces)
         self.checkpoint = checkpoint
         self.deployed_checkpoints: dict[str, Checkpoint] = {}
         self.nodes = self.context.nodes
@@ -167,9 +168,11 @@ def split_experts(plan: LanePlan) -> LanePlan:
     return msgspec.structs.replace(plan, expert_hosts=expert_hosts)
 
 
-def start_mesh(checkpoint: Checkpoint, plan: Plan | None, *overrides: str) -> MeshCluster:
+def start_mesh(
+    checkpoint: Checkpoint, plan: Plan | None, *overrides: str, check_pieces: bool = True
+) -> MeshCluster:
     """Return a cluster without random link failures, once it has a leader and every station can serve."""
-    cluster = MeshCluster(checkpoint, [*RELIABLE_LINKS, *overrides], plan=plan)
+    cluster = MeshCluster(checkpoint, [*RELIABLE_LINKS, *overrides], plan=plan, check_pieces=check_pieces)
     cluster.wait_until(lambda: all(cluster.get_node(node).can_serve() for node in cluster.nodes.stations), 5)
     cluster.wait_until(lambda: cluster.sum_statuses("leader", cluster.nodes.controllers), 10)
     return cluster

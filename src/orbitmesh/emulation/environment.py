@@ -14,6 +14,7 @@ from orbitmesh.emulation.terrestrial import TerrestrialNetwork
 from orbitmesh.model.grammar.grammar import GrammarMatcher, MaskSourceFactory
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Disk, Node
+from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
 
 
@@ -64,7 +65,7 @@ class EmulatedEnvironment(NodeClock):
         self.random = random
         self.disk = disk
         self.lateness_s = 0.0
-        self.starved_satellites: tuple[int, ...] = ()
+        self.starvation: Starvation | None = None
         self.handle_starvation_change: Callable[[], None] = _ignore_change
         self.store_refusal: str | None = None
         self._driver = driver
@@ -121,9 +122,9 @@ class EmulatedEnvironment(NodeClock):
         self._terrestrial.is_isolated = faults.is_isolated
         self.links.set_faults(faults)
 
-    def set_starved_satellites(self, satellites: tuple[int, ...]) -> None:
-        if satellites != self.starved_satellites:
-            self.starved_satellites = satellites
+    def set_starvation(self, starvation: Starvation | None) -> None:
+        if starvation != self.starvation:
+            self.starvation = starvation
             handle_change = self.handle_starvation_change
             handle_change()
 

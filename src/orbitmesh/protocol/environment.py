@@ -10,13 +10,14 @@ from random import Random
 from typing import Any, Final, Protocol
 
 from orbitmesh.model.grammar.grammar import MaskSourceFactory
+from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
 from orbitmesh.scenario.costs import Work
 
 MAX_LATENESS_S: Final = 0.012
 """A higher Environment.lateness_s means that the host is saturated (journal/overload.md)."""
 MAX_STARVED_SHARE: Final = 0.5
-"""Starved satellites are avoided only while they are less than this share, so that others can take over."""
+"""Starved satellites count as lost only while they are less than this share, so that others can take over."""
 
 
 class Cancellable(Protocol):
@@ -87,10 +88,10 @@ class Environment(Protocol):
 
     It is 0.0 in the simulator, unless a test sets it.
     """
-    starved_satellites: tuple[int, ...]
-    """All satellites of the node's host while that is starved of CPU time, and otherwise none."""
+    starvation: Starvation | None
+    """That of the node's host. It is None in the simulator, unless a test sets it."""
     handle_starvation_change: Callable[[], None]
-    """The node may set this. It is called after each change of starved_satellites."""
+    """The node may set this. It is called after each change of starvation."""
     create_mask_source: MaskSourceFactory
     """A real satellite computes a grammar's masks in a child process. In the simulator they take no time."""
     call_after_events: Callable[[Callable[[], None]], object]

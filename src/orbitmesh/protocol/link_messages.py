@@ -1,8 +1,18 @@
 """Messages that report failed links, and silent or dead satellites."""
 
+import msgspec
+
 from orbitmesh.protocol.message import LazyMessage, Message
 
 LINK_REPORT_INTERVAL_S = 5.0
+
+
+class Starvation(msgspec.Struct, frozen=True, array_like=True):
+    """A host that lacks CPU time. Few of its reports arrive, so each names all its satellites."""
+
+    satellites: tuple[int, ...]
+    is_late: bool
+    """False while the host only waits for its next trial."""
 
 
 class LinkReport(LazyMessage):
@@ -12,8 +22,8 @@ class LinkReport(LazyMessage):
     time: float
     failed_neighbors: tuple[int, ...]
     silent_neighbors: tuple[int, ...]
-    starved_satellites: tuple[int, ...] = ()
-    """As in the satellite's Environment. Few reports of a starved host arrive, so each names all."""
+    starvation: Starvation | None = None
+    """That of the satellite's host."""
 
 
 class LinkReportAcknowledgement(LazyMessage):
@@ -40,8 +50,6 @@ class OutageNotice(LazyMessage):
 
     time: float
     satellites: frozenset[int]
-    starved_satellites: frozenset[int] = frozenset()
-    """A route leads through these only if it has no other way."""
 
 
 class FleetNotice(LazyMessage):

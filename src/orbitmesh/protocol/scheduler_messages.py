@@ -99,6 +99,8 @@ class StationRequirements(Message):
     ended_keys: tuple[int, ...] | None = None
     """None if streams is complete. Otherwise both have only the changes since the previous message."""
     cell: int = 0
+    is_congested: bool = False
+    """Whether most of those reports have recently been late."""
 
 
 class CompleteListRequest(Message):
@@ -131,8 +133,6 @@ class Placements(Message):
     """The streams that need a slot or another one, and for which the cell has none."""
     unseated_keys: tuple[int, ...] = ()
     """The station's priority streams for which the last pass found no slot."""
-    starved_satellites: frozenset[int] = frozenset()
-    """Those that get no work, because their hosts lack CPU time."""
 
 
 SchedulerMessage = StationRequirements | CompleteListRequest | Placements

@@ -231,6 +231,10 @@ class Channel:
         self.handle_deadlines(now)
 
     def _retransmit_overdue(self, now: float) -> None:
+        """A late node sends only its oldest overdue frame, and then nothing for host_delay_s.
+
+        Its acknowledgements more probably wait in a queue, which retransmissions would lengthen.
+        """
         excess_delay_s: float = self._functions.get_excess_delay(self.address, now)
         timeout_s: float = self.state.timeout_s + excess_delay_s
         host_delay_s = LATENESS_FACTOR * (self._environment.lateness_s - MAX_LATENESS_S)

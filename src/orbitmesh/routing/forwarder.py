@@ -57,8 +57,8 @@ class Forwarder:
         tree = self.routes.get_tree(self._environment.now, tuple(sorted(self._usable_links)), ())
         return tree.get_delay(destination)
 
-    def avoid_satellites(self, satellites: frozenset[int], starved: frozenset[int]) -> None:
-        if self.routes.avoid_satellites(satellites, starved):
+    def avoid_satellites(self, satellites: frozenset[int]) -> None:
+        if self.routes.avoid_satellites(satellites):
             self.retry_held_packets()
 
     def choose_lasting_route(self, packet: Packet) -> tuple[Link, float] | None:

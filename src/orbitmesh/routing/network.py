@@ -55,7 +55,6 @@ class Network:
         )
         self.dead_satellites = context.nodes.dead_satellites
         self._silent_satellites: frozenset[int] = frozenset()
-        self._starved_satellites: frozenset[int] = frozenset()
         self.route_cache: Final = RouteCache()
         self._functions = compile_link_functions()
         self._channel_links: dict[int, Link] = {}
@@ -184,18 +183,15 @@ class Network:
     def list_usable_neighbors(self) -> list[int]:
         return sorted(self._usable_links)
 
-    def avoid_satellites(self, satellites: frozenset[int], starved: frozenset[int] = frozenset()) -> None:
-        """Use no link of satellites, or of the dead ones, in new routes until the next call.
-
-        Use those of starved only for a destination that has no other route.
-        """
-        self._silent_satellites, self._starved_satellites = satellites, starved
+    def avoid_satellites(self, satellites: frozenset[int]) -> None:
+        """Use no link of satellites, or of the dead ones, in new routes until the next call."""
+        self._silent_satellites = satellites
         self.route_cache.clear()
-        self._forwarder.avoid_satellites(satellites | self.dead_satellites, starved)
+        self._forwarder.avoid_satellites(satellites | self.dead_satellites)
 
     def set_dead_satellites(self, satellites: frozenset[int]) -> None:
         self.dead_satellites = satellites
-        self.avoid_satellites(self._silent_satellites, self._starved_satellites)
+        self.avoid_satellites(self._silent_satellites)
 
     def is_neighbor_silent(self, neighbor: int) -> bool:
         """Return whether the link is up but the neighbor does not acknowledge frames."""

@@ -1,4 +1,4 @@
-"""Floods the silent and the starved satellites to all nodes, so that routes avoid them from their source.
+"""Floods the silent satellites to all nodes, so that routes lead around a lost region from their source.
 
 Without it, each packet finds the region's edge one link at a time, with a route search at each
 (journal/overload.md).
@@ -26,14 +26,14 @@ class OutageNotices:
         network.subscribe(OutageNotice, self._handle_notice)
         network.subscribe_link_changes(self._handle_link_change)
 
-    def announce_outage(self, silent: frozenset[int], starved: frozenset[int]) -> None:
-        """Start a flood at every station if the sets differ from the last notice, or that is old."""
-        now, previous = self._environment.now, self._notice
-        if (silent, starved) != (previous.satellites, previous.starved_satellites) or (
-            (silent or starved) and now >= previous.time + LINK_REPORT_INTERVAL_S
+    def announce_outage(self, satellites: frozenset[int]) -> None:
+        """Start a flood at every station if satellites differs from the last notice, or that is old."""
+        now = self._environment.now
+        if satellites != self._notice.satellites or (
+            satellites and now >= self._notice.time + LINK_REPORT_INTERVAL_S
         ):
             # The previous scheduler's clock may have been ahead.
-            notice = OutageNotice(max(now, nextafter(previous.time, inf)), silent, starved)
+            notice = OutageNotice(max(now, nextafter(self._notice.time, inf)), satellites)
             self._network.send_to_stations(notice)
             self._network.send_to_nodes(self._context.nodes.schedulers, notice)
             self._handle_notice(self._environment.node_id, notice)
@@ -42,7 +42,7 @@ class OutageNotices:
         environment, satellites = self._environment, self._context.nodes.satellites
         if not notice.time > self._notice.time:
             return
-        if not all(key in satellites for key in notice.satellites | notice.starved_satellites):
+        if not all(key in satellites for key in notice.satellites):
             self._network.count_malformed_message()
             return
         self._apply_notice(notice)
@@ -64,8 +64,4 @@ class OutageNotices:
         self._notice = notice
         # A satellite that has returned would otherwise avoid its neighbors, and have no route for its report.
         is_named = self._environment.node_id in notice.satellites
-        is_starved = self._environment.node_id in notice.starved_satellites
-        self._network.avoid_satellites(
-            frozenset() if is_named else notice.satellites,
-            frozenset() if is_named or is_starved else notice.starved_satellites,
-        )
+        self._network.avoid_satellites(frozenset() if is_named else notice.satellites)

@@ -40,12 +40,8 @@ class RouteTree:
         first_hops: tuple[int, ...],
         failed_links: tuple[int, ...],
         is_bulk: bool,
-        starved_satellites: frozenset[int],
-        fallback: "RouteTree | None",
     ) -> None:
-        """search is the source's SearchState. fallback has the routes that need starved_satellites."""
-        self._starved_satellites = starved_satellites
-        self._fallback = fallback
+        """search is the source's SearchState."""
         self._plan = plan
         self._search = search
         self._start_time = start_time
@@ -78,10 +74,7 @@ class RouteTree:
     def _get_entry(self, destination: int) -> tuple[float, tuple[int, ...]]:
         entry = self._routes.get(destination)
         if entry is None:
-            entry = (inf, ()) if destination in self._starved_satellites else self._find_route(destination)
-            if not entry[1] and self._fallback is not None:
-                entry = self._fallback._get_entry(destination)
-            self._routes[destination] = entry
+            entry = self._routes[destination] = self._find_route(destination)
         return entry
 
     def _find_route(self, destination: int) -> tuple[float, tuple[int, ...]]:
@@ -144,9 +137,6 @@ class RouteTable:
         self._bucket_offset_s = source % route_search.BUCKET_S
         self._search: Any = route_search.SearchState(source, self._bucket_offset_s, contact_plan)
         self._search.avoid_satellites(self._avoided_satellites)
-        self._starved_satellites: frozenset[int] = frozenset()
-        self._fallback_search: Any = None
-        """While there are starved satellites, the SearchState that may use them."""
         self.search_address: Final[int] = ctypes.addressof(self._search)
         self._get_short_delays = lru_cache(1)(contact_plan.get_link_delays)
         self._expiry_time = -inf
@@ -157,17 +147,12 @@ class RouteTable:
         """The end of the latest tree's bucket of BUCKET_S."""
         return self._expiry_time
 
-    def avoid_satellites(self, avoided: frozenset[int], starved: frozenset[int]) -> bool:
-        """Leave out avoided, and starved if possible, instead of the previous sets. Return whether they differ."""
-        if avoided == self._avoided_satellites and starved == self._starved_satellites:
+    def avoid_satellites(self, avoided: frozenset[int]) -> bool:
+        """Leave out avoided instead of the previous set. Return whether that is a change."""
+        if avoided == self._avoided_satellites:
             return False
-        self._avoided_satellites, self._starved_satellites, self._fallback_search = avoided, starved, None
-        self._search.avoid_satellites(avoided | starved)
-        if starved:
-            self._fallback_search = route_search.SearchState(
-                self._source, self._bucket_offset_s, self._contact_plan
-            )
-            self._fallback_search.avoid_satellites(avoided)
+        self._avoided_satellites = avoided
+        self._search.avoid_satellites(avoided)
         self._get_cached_tree.cache_clear()
         return True
 
@@ -214,22 +199,14 @@ class RouteTable:
             if bucket_s == BUCKET_S
             else partial(self._get_short_delays, start_time, horizon_s)
         )
-
-        def create_tree(search: Any, starved: frozenset[int], fallback: RouteTree | None) -> RouteTree:
-            return RouteTree(
-                self._source,
-                plan,
-                search,
-                start_time,
-                horizon_s,
-                get_delays,
-                first_hops,
-                failed_links,
-                is_bulk,
-                starved,
-                fallback,
-            )
-
-        starved = self._starved_satellites
-        fallback = create_tree(self._fallback_search, frozenset(), None) if starved else None
-        return create_tree(self._search, starved, fallback)
+        return RouteTree(
+            self._source,
+            plan,
+            self._search,
+            start_time,
+            horizon_s,
+            get_delays,
+            first_hops,
+            failed_links,
+            is_bulk,
+        )

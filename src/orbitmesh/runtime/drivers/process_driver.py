@@ -146,7 +146,8 @@ class ProcessDriver:
 
     def _read_host_state(self) -> None:
         self.environment.set_link_faults(self._shared.link_faults.read_value(self._node_id) or LinkFaults())
-        self.environment.set_starved_satellites(self._shared.starved_satellites.read_value(0) or ())
+        starvation = self._shared.starvation.read_value(0)
+        self.environment.set_starvation(starvation if starvation and starvation.satellites else None)
 
     def _trim_heap(self, interval_share: float = 1.0) -> None:
         self.environment.add_timer(self.environment.time + interval_share * TRIM_INTERVAL_S, self._trim_heap)

@@ -11,6 +11,7 @@ import numpy as np
 
 from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.protocol.accounts import Account
+from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.runtime.common.host_clock import HostClock
 from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.host.lateness import BIN_COUNT, Histogram
@@ -81,8 +82,8 @@ class SharedMemory:
         """Written by the launcher."""
         self.accounts = SharedSlots(1, dict[str, Account])
         """Written by the launcher, unless no API key is required."""
-        self.starved_satellites = SharedSlots(1, tuple[int, ...])
-        """Written by the launcher: Environment.starved_satellites."""
+        self.starvation = SharedSlots(1, Starvation)
+        """Written by the launcher. It names no satellites after the end of a starvation."""
         self.pids = memoryview(mmap.mmap(-1, node_count * 8)).cast("q")
         """Written by the supervisor; 0 while a node has no process."""
         self._lateness_counts = memoryview(mmap.mmap(-1, node_count * BIN_COUNT * 8)).cast("q")

@@ -423,7 +423,7 @@ class Launcher:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             histogram = shared.get_lateness_histogram()
             if starvation.end_interval(histogram):
-                self._local_host.set_starved(starvation.is_starved)
+                self._local_host.report_starvation(starvation.is_starved, starvation.is_late)
             pids = [pid for node in satellites if (pid := shared.pids[node])]
             priority.update_niceness(histogram, pids)
 

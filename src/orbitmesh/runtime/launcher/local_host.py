@@ -18,6 +18,7 @@ from orbitmesh.emulation.faults import (
     list_affected_nodes,
 )
 from orbitmesh.protocol.environment import MAX_STARVED_SHARE
+from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.runtime.common.station_status import StationStatuses
 from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.host.forking import fork_process
@@ -157,14 +158,17 @@ class LocalHost:
         if record := self.faults.records.get(fault_id):
             self._end_fault(record)
 
-    def set_starved(self, is_starved: bool) -> None:
-        """Have the local satellites report this to the schedulers."""
+    def report_starvation(self, is_starved: bool, is_late: bool) -> None:
+        """Have the local satellites tell the schedulers."""
         satellites = self._programs.deployment.context.nodes.satellites
         local_satellites = tuple(sorted(self._local_nodes.intersection(satellites)))
         if not 0 < len(local_satellites) < MAX_STARVED_SHARE * len(satellites):
             return  # The schedulers would ignore the reports.
-        logger.warning("this host %s", "is starved of CPU time" if is_starved else "takes work again")
-        self._shared.starved_satellites.write_value(0, local_satellites if is_starved else ())
+        if is_late:
+            logger.warning("this host is starved of CPU time, and asks to count as lost")
+        elif not is_starved:
+            logger.info("this host takes work again")
+        self._shared.starvation.write_value(0, Starvation(local_satellites if is_starved else (), is_late))
         for node in local_satellites:
             send_fault_notice(self._book.inboxes[node], self._shared.clock.get_time())
 

@@ -11,6 +11,7 @@ from orbitmesh.protocol.link_messages import (
     LinkNotice,
     LinkReport,
     LinkReportAcknowledgement,
+    Starvation,
 )
 from orbitmesh.routing.network import Network
 
@@ -34,7 +35,7 @@ class LinkReporter:
         self._context = context
         self._network = network
         self._neighbors = context.contact_plan.get_neighbors(environment.node_id)
-        self._reported: tuple[tuple[int, ...], ...] = ((), (), ())
+        self._reported: tuple[tuple[int, ...], tuple[int, ...], Starvation | None] = ((), (), None)
         self._report_time = -math.inf
         self._timeout_s = ACKNOWLEDGEMENT_TIMEOUT_S
         self._timeout_times: dict[int, float] = {}
@@ -71,7 +72,7 @@ class LinkReporter:
             if not network.is_link_usable(neighbor) and plan.is_scheduled(node_id, neighbor, now)
         )
         silent = tuple(filter(network.is_neighbor_silent, neighbors))
-        state = (failed, silent, self._environment.starved_satellites)
+        state = (failed, silent, self._environment.starvation)
         if state == self._reported and not is_repeat:
             return
         if failed != self._reported[0]:
@@ -88,7 +89,9 @@ class LinkReporter:
         )
         network.send(station, LinkReport(node_id, self._report_time, *state), is_repeated=True)
         self._cancel_timer()
-        self._timer = self._environment.call_at(now + self._timeout_s, self._handle_timeout, station)
+        # Stations have no route to a satellite that counts as lost.
+        timeout_s = LINK_REPORT_INTERVAL_S if self._environment.starvation else self._timeout_s
+        self._timer = self._environment.call_at(now + timeout_s, self._handle_timeout, station)
 
     def _handle_timeout(self, station: int) -> None:
         self._timeout_times[station] = self._environment.now

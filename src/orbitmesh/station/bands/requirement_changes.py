@@ -48,6 +48,7 @@ class RequirementDecoder:
         self._streams: dict[int, StreamRequirements] = {}
         self._suspects: set[int] = set()
         self._lateness_s = 0.0
+        self._is_congested = False
 
     def record_message(self, message: StationRequirements) -> CompleteListRequest | None:
         """Return the request to send after a gap. Later changes still apply, as each is a whole stream."""
@@ -58,6 +59,7 @@ class RequirementDecoder:
         else:
             self._has_gap |= message.sequence_number != self._sequence_number + 1
         self._sequence_number, self._lateness_s = message.sequence_number, message.lateness_s
+        self._is_congested = message.is_congested
         self._suspects.update(message.suspects)
         self._streams.update((stream.key, stream) for stream in message.streams)
         for key in message.ended_keys or ():
@@ -67,4 +69,6 @@ class RequirementDecoder:
     def take_requirements(self) -> StationRequirements:
         """Return all streams, and the suspects since the previous call."""
         suspects, self._suspects = tuple(sorted(self._suspects)), set()
-        return StationRequirements(list(self._streams.values()), suspects, self._lateness_s)
+        return StationRequirements(
+            list(self._streams.values()), suspects, self._lateness_s, is_congested=self._is_congested
+        )

@@ -221,10 +221,9 @@ class BandBackend:
         self._services.changed_keys.clear()
         for generation in changed:
             self._record_requirements(generation)
-        lateness_s = self._services.window.average_lateness_s
         for client, host in zip(self._clients, self._hosts, strict=True):
             if client.is_report_due:
-                self._network.send(host.leader, client.create_report(lateness_s))
+                self._network.send(host.leader, client.create_report(self._services.window))
 
     def _record_requirements(self, generation: BandGeneration) -> None:
         key, client = generation.key, self._clients[generation.cell]

@@ -4,6 +4,7 @@ import math
 
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.scheduler_messages import Placements, StationRequirements, StreamRequirements
+from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.bands.requirement_changes import RequirementEncoder
 from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S, LEADER_TIMEOUT_S
 
@@ -46,9 +47,10 @@ class CellClient:
         self._streams.pop(key, None)
         self._ended_keys.append(key)
 
-    def create_report(self, lateness_s: float) -> StationRequirements:
+    def create_report(self, window: CongestionWindow) -> StationRequirements:
         """Return the changes since the previous call."""
-        suspects = tuple(sorted(self.suspects))
+        suspects, lateness_s = tuple(sorted(self.suspects)), window.average_lateness_s
         message = self.encoder.create_message(self._streams.values(), self._ended_keys, suspects, lateness_s)
+        message.is_congested = window.is_recently_congested
         self._streams, self._ended_keys, self.suspects, self.is_report_due = {}, [], set(), False
         return message

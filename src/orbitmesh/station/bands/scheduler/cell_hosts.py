@@ -29,8 +29,6 @@ class CellHosts:
         ]
         self._silences: list[frozenset[int]] = [frozenset()] * len(self.hosts)
         """By cell, the silent satellites as its scheduler last reported them."""
-        self._starved: list[frozenset[int]] = [frozenset()] * len(self.hosts)
-        """By cell, the starved ones."""
         self._outages = OutageNotices(environment, context, network)
         self._direct_reports: dict[int, tuple[float, LinkReport]] = {}
         """By satellite, the arrival time and content of its last report to this station."""
@@ -44,7 +42,6 @@ class CellHosts:
         host.record_leader(station)
         if station == host.leader:
             self._silences[message.cell] = message.silent_satellites
-            self._starved[message.cell] = message.starved_satellites
 
     def _handle_requirements(self, station: int, message: StationRequirements) -> None:
         self.hosts[message.cell].handle_requirements(station, message)
@@ -79,11 +76,10 @@ class CellHosts:
             if host.leader != environment.node_id:
                 continue
             foreign = frozenset[int]().union(*self._silences[:cell], *self._silences[cell + 1 :])
-            view = host.update_scheduler(has_shifted, foreign)
+            silent = host.update_scheduler(has_shifted, foreign)
             if cell == 0:
                 # A notice replaces the previous one, so one scheduler announces the silences of all cells.
-                starved = view.starved_satellites.union(*self._starved[1:])
-                self._outages.announce_outage(view.get_silent() | foreign, starved)
+                self._outages.announce_outage(silent | foreign)
             host.send_heartbeats()
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from itertools import chain
+from operator import attrgetter
 
 import numpy as np
 
@@ -19,8 +20,6 @@ REFRESH_INTERVAL_S = 2.0
 PLANNING_HORIZON_S = 20.0
 """A lane's base index needs links for this long, which leaves time to move its streams."""
 REPORT_LIFETIME_S = 2.5 * LINK_REPORT_INTERVAL_S
-STARVATION_DELAY_S = 1.0
-"""If all hosts are starved, most of them report within this time of the first."""
 
 
 class FleetView:
@@ -66,12 +65,9 @@ class FleetView:
         self._reports: dict[int, tuple[float, LinkReport]] = {}
         self._suspect_times: dict[int, float] = {}
         self._drained_nodes: frozenset[int] = frozenset()
-        self.starved_satellites: frozenset[int] = frozenset()
-        """The starved satellites that get no work and no routes."""
-        self._starvation_times: dict[int, float] = {}
-        """By satellite, since when it has been among a starved minority."""
         self._regions = SilentRegions(contact_plan)
         self._interior: frozenset[int] = frozenset()
+        self._starved: frozenset[int] = frozenset()
         self._is_stale = True
         self.refresh_links(now)
 
@@ -139,15 +135,22 @@ class FleetView:
         self._is_stale = self._is_stale or bool(bands)
         return bands
 
-    def update_starvation(self, now: float) -> set[int]:
-        """Follow the reports of starved satellites. Return the bands for which that is a change."""
-        hosts = {report.starved_satellites for _, report in self._reports.values()}
-        reported = self.coordinates.keys() & chain(*hosts)
-        if len(reported) >= MAX_STARVED_SHARE * self.members.size:
-            reported.clear()
-        times = self._starvation_times = {key: self._starvation_times.get(key, now) for key in reported}
-        starved = frozenset(key for key, time in times.items() if now >= time + STARVATION_DELAY_S)
-        bands, self.starved_satellites = self._get_bands(starved ^ self.starved_satellites), starved
+    def update_starvation(self, is_congested: bool) -> set[int]:
+        """Count a minority of starved satellites as lost. Return the bands for which that is a change.
+
+        One is added only while it is late and most hosts are not congested, so that those can take over.
+        """
+        reports = sorted(
+            (item for _, item in self._reports.values() if item.starvation), key=attrgetter("time")
+        )
+        hosts = {item.starvation.satellites: item.starvation.is_late for item in reports if item.starvation}
+        late = self.coordinates.keys() & chain(*filter(hosts.get, hosts))
+        starved, limit = self._starved.intersection(chain(*hosts)), MAX_STARVED_SHARE * self.members.size
+        if len(late) >= limit:
+            starved = frozenset()
+        elif not is_congested and len(starved | late) < limit:
+            starved |= late
+        bands, self._starved = self._get_bands(starved ^ self._starved), starved
         self._is_stale = self._is_stale or bool(bands)
         return bands
 
@@ -180,17 +183,17 @@ class FleetView:
         return self._is_usable
 
     def get_lost(self) -> frozenset[int]:
-        """Return the satellites that are silent, enclosed by silent ones, or cut off."""
+        """Return the satellites that are silent, enclosed by silent ones, starved, or cut off."""
         self.get_usable()
         return self._lost
 
     def get_silent(self) -> frozenset[int]:
-        """Return the silent satellites, and those that they enclose.
+        """Return the silent satellites, those that they enclose, and the starved ones.
 
         A satellite on a region's edge is not silent while its link is down, and would attract all routes.
         """
         self.get_usable()
-        return self._silent | self._interior
+        return self._silent | self._interior | self._starved
 
     def get_link_delays(self) -> FloatArray:
         """Return the delay of each of ContactPlan.links, with inf if it is down or outside the graph."""
@@ -268,10 +271,12 @@ class FleetView:
         return {self.coordinates[satellite][0] for satellite in satellites if satellite in self.coordinates}
 
     def _find_silent_satellites(self) -> frozenset[int]:
-        """Two satellites that report each other are alive, and have only lost their link."""
-        pairs = {
-            (key, other) for key, (_, report) in self._reports.items() for other in report.silent_neighbors
-        }
+        """Two satellites that report each other are alive, and have only lost their link.
+
+        A starved satellite also finds live neighbors silent.
+        """
+        reports = (report for key, (_, report) in self._reports.items() if key not in self._starved)
+        pairs = {(report.satellite, other) for report in reports for other in report.silent_neighbors}
         silent = {other for key, other in pairs if (other, key) not in pairs and self._is_owned[other]}
         return frozenset(silent - self._dead_satellites)
 
@@ -285,13 +290,13 @@ class FleetView:
             for neighbor in report.failed_neighbors:
                 delays[self._contact_plan.get_link_index(report.satellite, neighbor)] = np.inf
         self._reported_link_delays = delays = self._remove_links(delays, lost)
-        lost |= self._interior
-        delays = self._remove_links(delays, self._interior) + self._outside_penalties
+        lost |= self._interior | self._starved
+        delays = self._remove_links(delays, self._interior | self._starved) + self._outside_penalties
         self._live_link_delays, self._live_delays = delays, np.append(delays, np.inf)[self._links]
         is_cut_off = self._find_cut_off_satellites()
         self._is_usable = self._is_owned.copy()
         avoided = lost.union(self._suspect_times, self._drained_nodes, np.flatnonzero(is_cut_off).tolist())
-        self._is_usable[[key for key in avoided | self.starved_satellites if key in self.coordinates]] = False
+        self._is_usable[[key for key in avoided if key in self.coordinates]] = False
         if len(self._border) and is_cut_off.any():
             # A satellite with a route to the border is useless to the cell, but its rows can still be read.
             is_cut_off &= self._find_unreachable_satellites(self._border)

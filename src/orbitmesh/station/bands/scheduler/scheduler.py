@@ -41,6 +41,7 @@ class BandScheduler:
         self.view = cell.view
         self._streams: dict[int, dict[int, ScheduledStream]] = {}
         """By station and key."""
+        self._congested_stations: set[int] = set()
         self._allocator = LaneAllocator(cell, random, now)
         self._mover = StreamMover(cell, self._allocator, now)
         self._replicas = ReplicaPlacer(cell, random)
@@ -60,6 +61,9 @@ class BandScheduler:
         """Replace the station's streams. One that is the same object as before has not changed."""
         self._cell.budget.advance_time(now)
         self._admission.record_lateness(station, message.lateness_s)
+        self._congested_stations.discard(station)
+        if message.is_congested:
+            self._congested_stations.add(station)
         if message.suspects:
             # A satellite beyond a partition cannot reply to this station, and still serves the others.
             delays = self.view.get_route_delays(station)
@@ -91,7 +95,10 @@ class BandScheduler:
 
     def schedule(self, now: float) -> Iterator[None]:
         """Bring every stream's placement up to date."""
-        self._allocator.invalidate_bands(self.view.update_starvation(now))
+        congested_count = sum(len(self._streams[station]) for station in self._congested_stations)
+        self._allocator.invalidate_bands(
+            self.view.update_starvation(2 * congested_count > self.count_streams())
+        )
         self._allocator.invalidate_bands(self.view.update_regions(now))
         streams = [stream for streams in self._streams.values() for stream in streams.values()]
         self._allocator.update_reference_time([stream.requirements.context_length for stream in streams])

@@ -15,7 +15,7 @@ from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placement
 from orbitmesh.routing.network import Network
 from orbitmesh.station.bands.requirement_changes import RequirementDecoder
 from orbitmesh.station.bands.scheduler.cell_map import CellMap, list_candidate_groups
-from orbitmesh.station.bands.scheduler.fleet_view import REFRESH_INTERVAL_S, FleetView
+from orbitmesh.station.bands.scheduler.fleet_view import REFRESH_INTERVAL_S
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from orbitmesh.station.bands.scheduler.silence_filter import SilenceFilter
 from orbitmesh.station.plan_directory import PlanDirectory
@@ -137,8 +137,8 @@ class SchedulerHost:
         self._reporting_stations[station] = None
         self._request_schedule()
 
-    def update_scheduler(self, has_shifted: bool, foreign_silences: frozenset[int]) -> FleetView:
-        """Call before each heartbeat of the leader. Return the scheduler's view.
+    def update_scheduler(self, has_shifted: bool, foreign_silences: frozenset[int]) -> frozenset[int]:
+        """Call before each heartbeat of the leader. Return the cell's silent satellites.
 
         A new scheduler takes over if the rings have shifted.
         """
@@ -163,7 +163,7 @@ class SchedulerHost:
             del self._station_times[station]
             self._decoders[station] = RequirementDecoder()
             self._queue_requirements(station)
-        return self._scheduler.view
+        return self._scheduler.view.get_silent()
 
     def send_heartbeats(self) -> None:
         assert self._scheduler is not None
@@ -174,14 +174,10 @@ class SchedulerHost:
             self._send_placements(scheduler, station, message)
 
     def _send_placements(self, scheduler: BandScheduler, station: int, message: Placements) -> None:
-        message = replace(
-            message,
-            cell=self._cell,
-            stream_count=scheduler.count_streams(),
-            silent_satellites=scheduler.view.get_silent(),
-            starved_satellites=scheduler.view.starved_satellites,
+        silent, stream_count = scheduler.view.get_silent(), scheduler.count_streams()
+        self._network.send(
+            station, replace(message, cell=self._cell, stream_count=stream_count, silent_satellites=silent)
         )
-        self._network.send(station, message)
 
     def _request_schedule(self, is_urgent: bool = False) -> None:
         """is_urgent is for a change of links, which tokens may wait for."""

@@ -1,0 +1,94 @@
+"""One of several hosts stays short of CPU time, which must cost no more than its loss."""
+
+import math
+
+import numpy as np
+
+from orbitmesh.protocol.link_messages import Starvation
+from orbitmesh.protocol.scheduler_messages import Placements
+from orbitmesh.runtime.host.lateness import BIN_COUNT, find_lateness_bin
+from orbitmesh.runtime.host.starvation import MIN_HOLD_INTERVAL_COUNT, StarvationDetector
+from tests.faults.test_lost_region import RINGS, SLOT_COUNT
+from tests.faults.test_starved_hosts import set_lateness
+from tests.support.host_cpus import HostCpus
+from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from tests.support.mesh_cluster import STRIP_SHELL, start_mesh
+
+HOST_COUNT = 8
+
+
+def list_starved_intervals(lateness_by_interval, late_share=0.6):
+    histogram = np.zeros(BIN_COUNT, np.int64)
+    detector, indexes = StarvationDetector(histogram.copy()), []
+    for index, lateness_s in enumerate(lateness_by_interval):
+        histogram[0] += round(100 * (1 - late_share))
+        histogram[find_lateness_bin(lateness_s)] += round(100 * late_share)
+        detector.end_interval(histogram.copy())
+        indexes += [index] * detector.is_starved
+    return indexes
+
+
+def test_pauses_moderate_lateness_and_a_late_neighbor_are_no_starvation():
+    assert not list_starved_intervals([1.0, 1.0, 0.0, 0.0] * 10)
+    assert not list_starved_intervals([0.04] * 10)
+    assert not list_starved_intervals([1.0] * 10, late_share=0.45)
+
+
+def test_hold_time_doubles_after_a_failed_trial_and_is_reset_by_a_long_calm():
+    burst = [0.1] * 3
+    indexes = list_starved_intervals(burst + [0.0] * 37 + burst + [0.0] * 557 + burst + [0.0] * 100)
+    assert indexes == [*range(2, 32), *range(42, 102), *range(602, 632)]
+
+
+def start_hosts(checkpoint):
+    """Return a cluster with six decoding streams, and its hosts' satellites by their share of the streams."""
+    cluster = start_mesh(checkpoint, None, *STRIP_SHELL, *RINGS, check_pieces=False)
+    streams = [open_stream(cluster, create_token_ids(2, seed), 2000, seed % 3) for seed in range(6)]
+    cluster.wait_until(lambda: all(stream.tokens for stream in streams), 10)
+    groups = [
+        [node for node in cluster.nodes.satellites if node % SLOT_COUNT * HOST_COUNT // SLOT_COUNT == index]
+        for index in range(HOST_COUNT)
+    ]
+    groups.sort(key=lambda group: -sum(not item.get_satellites().isdisjoint(group) for item in streams))
+    return cluster, streams, groups
+
+
+def test_starved_host_counts_as_lost_until_its_next_trial(tiny_model, monkeypatch):
+    cluster, streams, groups = start_hosts(tiny_model)
+    host, messages = HostCpus(cluster, groups[:1]).hosts[0], record_messages(monkeypatch, Placements)
+    cluster.run_for(1)
+    host.core_count = 0.5 * host.cpu_time_s
+    cluster.run_for(10)
+    assert messages[-1].lost_satellites == set(host.satellites)
+    start_time = cluster.now
+    cluster.run_for(2)
+    for stream in streams:
+        assert stream.error is None and stream.times[-1] > start_time
+        assert stream.get_satellites().isdisjoint(host.satellites)
+        stream.disconnect()
+    host.core_count = math.inf
+    cluster.run_for(MIN_HOLD_INTERVAL_COUNT - 10)
+    assert messages[-1].lost_satellites == set(host.satellites)
+    cluster.wait_until(lambda: not messages[-1].lost_satellites, 20)
+
+
+def test_no_host_counts_as_lost_while_most_are_late(tiny_model, monkeypatch):
+    cluster, _, groups = start_hosts(tiny_model)
+    messages = record_messages(monkeypatch, Placements)
+
+    def report_starvation(host_groups, is_late):
+        for group in host_groups:
+            environment = cluster._environments[group[0]]
+            cluster.call_node(group[0], environment.set_starvation, Starvation(tuple(group), is_late))
+        cluster.run_for(1)
+        return messages[-1].lost_satellites
+
+    set_lateness(cluster, 0.02)
+    cluster.run_for(2)
+    assert not report_starvation(groups[-1:], is_late=True)
+    assert not report_starvation(groups[-1:], is_late=False)
+    set_lateness(cluster, 0.0)
+    cluster.run_for(7)
+    assert not any(message.lost_satellites for message in messages)
+    assert report_starvation(groups[-1:], is_late=True) == set(groups[-1])
+    assert not report_starvation(groups[HOST_COUNT // 2 :], is_late=True)
