@@ -131,3 +131,15 @@ def test_flood_of_replays_is_bounded_and_delays_no_other_key(cluster, station, f
         (finished.stream_id, finished.ending),
         (None, "overloaded"),
     }
+
+
+def test_timeout_of_a_read_that_was_never_queued_names_the_store(cluster, station, finished):
+    healthy_behavior, cluster.draw_store_behavior = cluster.draw_store_behavior, lambda: (None, None)
+    unanswered = station.resume_stream(finished.stream_id)
+    cluster.run_for(2)
+    cluster.draw_store_behavior = healthy_behavior
+    answered = station.resume_stream(finished.stream_id, TOKEN_COUNT - 2)
+    cluster.run_for(0.5)
+    cluster.draw_store_behavior = lambda: (None, None)
+    cluster.run_for(2)
+    assert (answered.ending, unanswered.ending) == (finished.ending, "store_unavailable")

@@ -27,6 +27,8 @@ class _Read:
     handle_result: Callable[[TransactionResult], None]
     handle_error: Callable[[StreamError], None]
     deadline: float
+    is_queued: bool
+    """Whether it had to wait for other reads. Otherwise only the store can cause its timeout."""
 
 
 @dataclass
@@ -56,7 +58,8 @@ class ReadQueue:
         """Call one handler within the page's timeout, which includes the wait in the queue."""
         reads = self._scopes[scope]
         timeout_s = FIRST_PAGE_TIMEOUT_S if is_first_page else OPERATION_TIMEOUT_S
-        read = _Read(transaction, handle_result, handle_error, self._environment.now + timeout_s)
+        is_queued = reads.in_flight_count >= MAX_READS_PER_SCOPE
+        read = _Read(transaction, handle_result, handle_error, self._environment.now + timeout_s, is_queued)
         (reads.first_pages if is_first_page else reads.later_pages).append(read)
         self._start_reads(reads)
 
@@ -90,4 +93,4 @@ class ReadQueue:
 
     def _report_timeout(self, reads: _ScopeReads, read: _Read, error: StreamError) -> None:
         is_store_answering = self._environment.now < reads.result_time + STORE_TIMEOUT_S
-        read.handle_error(_OVERLOADED if is_store_answering else error)
+        read.handle_error(_OVERLOADED if read.is_queued and is_store_answering else error)
