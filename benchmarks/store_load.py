@@ -3,7 +3,10 @@
     python -m benchmarks.store_load [--token-rate 6000] [--duration-s 7200] [--retention-s 3600] [--preload]
 
 The stations create, save, settle and sweep streams of the lengths of `chat`, at Zipf rates. Their generators
-are timers. A latency is the time from a token's generation until it is sent, less the emulated round trip.
+are timers. Like those of `lumara-10x`, they have the commit policy of stations with workers, broadcast their
+claims and pace their garbage collections.
+
+A latency is the time from a token's generation until it is sent, less the emulated round trip.
 `heap MB` is the largest anonymous memory of a member; the file of `data MB` is mapped in addition.
 The exit status is 1 if a stream fails, the usage is not exact, or the p99 latency exceeds MAX_LATENCY_MS.
 """
@@ -13,11 +16,12 @@ import asyncio
 import logging
 import math
 import multiprocessing
+import socket
 import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -28,8 +32,13 @@ import psutil
 from msgspec.structs import replace
 
 from benchmarks.load_meter import print_row
+from orbitmesh.protocol.codec import decode_message, encode_message
+from orbitmesh.protocol.message import MessageBatch
 from orbitmesh.protocol.streams import StreamRequest, Token, TraceEntry
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
+from orbitmesh.routing.ground_batches import GroundBatches
+from orbitmesh.runtime.host.collection_pacer import pace_collections
+from orbitmesh.runtime.host.heap import freeze_heap
 from orbitmesh.runtime.launcher.admin.usage_report import create_usage_report
 from orbitmesh.station.streams.entries import StreamEntries
 from orbitmesh.station.streams.records import SavedToken, StreamRecord, encode_struct, get_idempotency_key
@@ -46,6 +55,7 @@ ONE_WAY_DELAY_S = 0.025
 GAP_S = 0.54
 RAMP_S = 10
 MEAN_REPLY_LENGTH = 215
+MAX_DATAGRAM_BYTES = 65_000
 TRACE_SHARE = 0.01
 TRACE = tuple(
     TraceEntry(layer, block, 0, 1) for layer in range(32) for block in ("attention", *["expert-0"] * 2)
@@ -127,10 +137,31 @@ class Session:
 
 
 class LoadStation(FakeStation):
-    def __init__(self, options, node_id, store):
-        self._store, self._tasks = store, set()
+    def __init__(self, options, node_id, store, inboxes):
+        """inboxes has a pair of a receiving and a sending socket for each station."""
+        self._store, self._tasks, self._inboxes = store, set(), inboxes
+        self._batches = GroundBatches(self, len(inboxes) - 1)
         self.sessions, self.latencies_ms, self.counts, self.is_stopping = {}, [], Counter(), False
-        super().__init__(RealTimeCluster(1000 * options.seed + node_id, options.retention_s), node_id)
+        cluster = RealTimeCluster(1000 * options.seed + node_id, options.retention_s)
+        cluster.workers = (len(inboxes),)
+        super().__init__(cluster, node_id)
+        asyncio.get_running_loop().add_reader(inboxes[node_id][0], self._receive_datagram)
+
+    def send_to_stations(self, message):
+        payload = encode_message(message)
+        for node_id in range(len(self._inboxes)):
+            if node_id != self.node_id:
+                self._batches.send_payload(node_id, payload, may_wait=True)
+
+    def send_terrestrial(self, node_id, payload):
+        with suppress(BlockingIOError):
+            self._inboxes[node_id][1].send(self.node_id.to_bytes(2) + payload)
+
+    def _receive_datagram(self):
+        data = self._inboxes[self.node_id][0].recv(MAX_DATAGRAM_BYTES)
+        batch = decode_message(data[2:])
+        for message in map(decode_message, batch.payloads) if isinstance(batch, MessageBatch) else [batch]:
+            self._message_handlers[type(message)](int.from_bytes(data[:2]), message)
 
     def start_generation(self, stream_id, request, generated_token_ids, listener):
         return self.sessions.pop(request.idempotency_key).start_generation(request, listener)
@@ -181,10 +212,10 @@ async def preload_streams(options, node_id, etcd):
     await store.close()
 
 
-async def run_station(options, node_id, etcd, pipe):
+async def run_station(options, node_id, etcd, pipe, inboxes):
     """Answer each message of pipe with the figures since the last one. True ends the generation."""
     witness = Witness(path=etcd.directory / f"witness-{node_id}")
-    station = LoadStation(options, node_id, create_store_client(etcd.url, None, etcd.tls, witness))
+    station = LoadStation(options, node_id, create_store_client(etcd.url, None, etcd.tls, witness), inboxes)
     share = 1 / (node_id + 1) / sum(1 / (rank + 1) for rank in range(options.stations))
     for _ in range(round(options.token_rate * share * GAP_S)):
         station.call_at(station.random.uniform(0, RAMP_S), Session(station).start_stream)
@@ -195,7 +226,7 @@ async def run_station(options, node_id, etcd, pipe):
         station.latencies_ms, station.counts = [], Counter()
 
     asyncio.get_running_loop().add_reader(pipe, send_figures)
-    await asyncio.Future()
+    await pace_collections()
 
 
 def start_process(function, *arguments):
@@ -290,9 +321,11 @@ def main():
                 sys.exit("--preload failed")
         print(f"the store is ready after {time.monotonic() - start_time:.0f} s", flush=True)
         pipes, pids = [], []
+        inboxes = [socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK) for _ in node_ids]
+        freeze_heap()
         for node_id in node_ids:
             pipe, child_pipe = multiprocessing.Pipe()
-            pids.append(start_process(run_station, options, node_id, etcd, child_pipe).pid)
+            pids.append(start_process(run_station, options, node_id, etcd, child_pipe, inboxes).pid)
             child_pipe.close()
             pipes.append(pipe)
         sys.exit(int(measure_load(options, etcd, pipes, pids)))

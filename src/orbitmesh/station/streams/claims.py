@@ -48,6 +48,8 @@ class ClaimTable:
         self._handle_change = handle_change
         self._claims: dict[str, dict[int, _Claim]] = {}
         """The other stations' claims, by stream id and station."""
+        self.decoding_stream_count = 0
+        """The cluster's generating streams that have saved a token, as of the last renewal."""
         network.subscribe(StreamClaims, self._record_claims)
         network.subscribe(SavedTokens, self._record_tokens)
         network.subscribe(StreamRelease, self._remove_claim)
@@ -126,3 +128,6 @@ class ClaimTable:
                 self._remove_claim(station, StreamRelease(stream_id, None))
         if saved_counts := self._list_claims():
             self._network.send_to_stations(StreamClaims(saved_counts))
+        self.decoding_stream_count = sum(map(bool, saved_counts.values())) + sum(
+            1 for claims in self._claims.values() for claim in claims.values() if claim.saved_count
+        )

@@ -8,6 +8,7 @@ from functools import partial
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction, TransactionResult
+from orbitmesh.station.streams.claims import ClaimTable
 
 MIN_COALESCING_INTERVAL_S = 0.002
 MAX_COALESCING_INTERVAL_S = 0.025
@@ -52,8 +53,9 @@ class GroupCommitter:
     A transaction after an idle time of get_coalescing_interval is sent at once.
     """
 
-    def __init__(self, environment: Environment, has_workers: bool) -> None:
+    def __init__(self, environment: Environment, claims: ClaimTable, has_workers: bool) -> None:
         self._environment = environment
+        self._claims = claims
         self._low_transaction_rate = LARGE_FLEET_TRANSACTION_RATE if has_workers else LOW_TRANSACTION_RATE
         self._deadlines: dict[_Operation, float] = {}
         self._group: list[_Operation] = []
@@ -62,7 +64,6 @@ class GroupCommitter:
         self._probed_at = -math.inf
         self._transaction_rate = 0.0
         """A moving average as of _flushed_at."""
-        self._cluster_stream_count = 0
         self.request_count = 0
         self.failed_request_count = 0
 
@@ -70,9 +71,6 @@ class GroupCommitter:
     def is_store_reachable(self) -> bool:
         """Whether a write was confirmed recently. Reads do not count: a full store still serves them."""
         return self._environment.now - self._written_at < REACHABILITY_TIMEOUT_S
-
-    def set_cluster_stream_count(self, stream_count: int) -> None:
-        self._cluster_stream_count = stream_count
 
     def get_unavailable_error(self) -> StreamError:
         if refusal := self._environment.store_refusal:
@@ -110,7 +108,7 @@ class GroupCommitter:
     def _enqueue_operations(self, operations: list[_Operation]) -> None:
         if not self._group:
             rate_load = self._transaction_rate / self._low_transaction_rate
-            interval_s = get_coalescing_interval(rate_load, self._cluster_stream_count)
+            interval_s = get_coalescing_interval(rate_load, self._claims.decoding_stream_count)
             flush_time = max(self._environment.now, self._flushed_at + interval_s)
             self._environment.call_at(flush_time, self._flush_group)
         self._group += operations

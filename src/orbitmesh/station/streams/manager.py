@@ -77,7 +77,7 @@ class StreamManager:
             lease = Lease(environment, SETTLER_LEASE_PREFIX)
             RetentionSweeper(environment, lease, clocks, context.scenario.service.retention_s)
             UsageSettler(environment, lease)
-        UsageReader(environment, accounts, self._committer.set_cluster_stream_count)
+        UsageReader(environment, accounts)
         DelegationServer(self._services, self, network)
         network.subscribe(GenerationAdmitted, self._handle_remote_admission)
         network.subscribe(GenerationProgress, self._handle_remote_progress)

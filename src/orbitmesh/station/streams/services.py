@@ -105,7 +105,7 @@ class StreamServices:
         self.identity = context.model_identity
         self.generator = generator
         self.accounts = accounts
-        self.committer = GroupCommitter(environment, has_workers=bool(context.nodes.workers))
+        self.committer = GroupCommitter(environment, claims, has_workers=bool(context.nodes.workers))
         self.reads = ReadQueue(environment, self.committer)
         self.trace_names = TraceNames(context.nodes, self.committer)
         self.claims = claims

@@ -50,8 +50,6 @@ class _Changes(NamedTuple):
 class SettlementProgress:
     start_key: str = PENDING_PREFIX
     page_size: int = SETTLEMENT_PAGE_SIZE
-    stream_count: int = 0
-    """The pending streams before start_key."""
     recent_times: range = range(0)
     """A stream whose last save has one of these wall times stays pending. Its removal would likely fail."""
 
@@ -70,7 +68,6 @@ def settle_usage(random: Random, progress: SettlementProgress | None = None) -> 
         results = yield [*updates, *removals, _build_page_read(PENDING_PREFIX, next_key, progress.page_size)]
         if results[len(updates) - 1].succeeded:  # Otherwise another settlement has changed a total.
             progress.start_key, page = next_key, results[-1]
-            progress.stream_count += len(streams)
             if len(streams) < progress.page_size:
                 return
 

@@ -6,7 +6,6 @@ usage/v1/days/DAY/NAME/   TokenUsage: the total of an account on a UTC day, at t
 usage/v1/days/DAY/NAME/TIER/   The same at another tier
 usage/v1/revision         LedgerRevision. Every change of a total is conditional on it, and replaces it
 usage/v1/settler/lease/   The lease of the station that settles usage and sweeps expired streams
-usage/v1/settler/load     SettledLoad: the size of the last settlement, by which stations group their commits
 """
 
 from datetime import UTC, date, datetime
@@ -21,7 +20,6 @@ DAYS_PREFIX = "usage/v1/days/"
 REVISION_KEY = "usage/v1/revision"
 SETTLER_PREFIX = "usage/v1/settler/"
 SETTLER_LEASE_PREFIX = SETTLER_PREFIX + "lease/"
-LOAD_KEY = SETTLER_PREFIX + "load"
 
 
 class TokenUsage(msgspec.Struct, frozen=True, array_like=True):
@@ -51,11 +49,6 @@ class LedgerRevision(msgspec.Struct, frozen=True, array_like=True):
     number: int = 0
     nonce: float = 0.0
     """Distinguishes the chains of updates that start at one revision. Earlier releases saved a wall time."""
-
-
-class SettledLoad(msgspec.Struct, frozen=True, array_like=True):
-    stream_count: int = 0
-    """The streams of all stations that saved a token between the last two settlements."""
 
 
 def count_stream_usage(request: StreamRequest, cached_count: int, token_count: int) -> TokenUsage:

@@ -2,8 +2,6 @@
 
 import logging
 from collections import Counter
-from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
 from orbitmesh.protocol.accounts import AccountTable
@@ -11,7 +9,6 @@ from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.station.streams.group_commit import RETRY_DELAY_S
-from orbitmesh.station.streams.records import decode_struct, encode_struct
 from orbitmesh.station.streams.usage_ledger import (
     SETTLEMENT_BATCH_SIZE,
     Procedure,
@@ -19,7 +16,7 @@ from orbitmesh.station.streams.usage_ledger import (
     read_totals,
     settle_usage,
 )
-from orbitmesh.station.streams.usage_records import LOAD_KEY, SettledLoad, get_utc_day
+from orbitmesh.station.streams.usage_records import get_utc_day
 from orbitmesh.store.lease import RENEWAL_INTERVAL_S, Lease
 
 SETTLEMENT_INTERVAL_S = 10.0
@@ -49,13 +46,8 @@ class UsageSettler:
         self._start_procedure()
 
     def _start_procedure(self) -> None:
-        procedure = self._settle_and_publish_load()
+        procedure = settle_usage(self._environment.random, self._progress)
         self._send_request(procedure, next(procedure))
-
-    def _settle_and_publish_load(self) -> Procedure[None]:
-        yield from settle_usage(self._environment.random, self._progress)
-        load = SettledLoad(self._progress.stream_count)
-        yield [Transaction(writes={LOAD_KEY: encode_struct(LOAD_KEY, load)})]
 
     def _send_request(self, procedure: Procedure[None], transactions: list[Transaction]) -> None:
         if self._lease.get_token() is None:
@@ -77,19 +69,20 @@ class UsageSettler:
 
 
 class UsageReader:
-    """Reads the totals that tokens_per_day limits, and the number of streams in the last settlement."""
+    """Reads the totals that tokens_per_day limits."""
 
-    def __init__(
-        self, environment: Environment, accounts: AccountTable, set_stream_count: Callable[[int], None]
-    ) -> None:
+    def __init__(self, environment: Environment, accounts: AccountTable) -> None:
         self._environment = environment
         self._accounts = accounts
-        self._set_stream_count = set_stream_count
         environment.call_at(environment.now, self._start_round)
 
     def _start_round(self) -> None:
-        procedure = self._run_round()
-        self._environment.request_store(next(procedure), partial(self._continue_round, procedure))
+        if self._accounts.has_daily_limits():
+            procedure = self._run_round()
+            self._environment.request_store(next(procedure), partial(self._continue_round, procedure))
+        else:
+            self._accounts.daily_token_counts = {}
+            self._schedule_round()
 
     def _continue_round(self, procedure: Procedure[None], results: list[TransactionResult] | None) -> None:
         try:
@@ -103,18 +96,17 @@ class UsageReader:
         except DamagedValueError as error:
             _logger.error("tokens_per_day is not enforced: %s", error)
             self._accounts.daily_token_counts = {}
+        self._schedule_round()
+
+    def _schedule_round(self) -> None:
         delay_s = SETTLEMENT_INTERVAL_S * self._environment.random.uniform(0.5, 1.0)
         if self._accounts.daily_token_counts is None and self._accounts.has_daily_limits():
             delay_s = RETRY_DELAY_S  # New requests wait for the totals.
         self._environment.call_at(self._environment.now + delay_s, self._start_round)
 
     def _run_round(self) -> Procedure[None]:
-        (state,) = yield [Transaction(read_prefixes=(LOAD_KEY,))]
-        if value := state.values.get(LOAD_KEY):
-            with suppress(DamagedValueError):  # The next settlement replaces it.
-                self._set_stream_count(decode_struct(LOAD_KEY, value, SettledLoad).stream_count)
         day = get_utc_day(self._environment.wall_time)
-        totals = (yield from read_totals(day, day)) if self._accounts.has_daily_limits() else {}
+        totals = yield from read_totals(day, day)
         counts = Counter[str]()
         for (_, name, _), usage in totals.items():
             counts[name] += usage.prompt_tokens + usage.completion_tokens
