@@ -15,7 +15,13 @@ from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.store.etcd.channel import EtcdChannel
 from orbitmesh.store.etcd.client import check_store_version
 from orbitmesh.store.etcd.maintenance import MemberMaintainer
-from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, MemberReport, get_etcd_url
+from orbitmesh.store.etcd.members import (
+    EtcdMember,
+    MemberDisk,
+    MemberReport,
+    create_environment,
+    get_etcd_url,
+)
 from orbitmesh.store.etcd.start import MemberStarter
 from orbitmesh.store.etcd.tls import write_host_credentials
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
@@ -103,7 +109,7 @@ class EtcdCluster:
 
     async def start_process(self, member: EtcdMember) -> None:
         command, descriptor = await self.wait_for_proof(member)
-        self.processes[member] = subprocess.Popen(command, pass_fds=[descriptor])
+        self.processes[member] = subprocess.Popen(command, pass_fds=[descriptor], env=create_environment())
         os.close(descriptor)
 
     async def start_member(self, member: EtcdMember) -> None:

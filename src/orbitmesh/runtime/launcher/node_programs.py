@@ -32,6 +32,7 @@ from orbitmesh.runtime.launcher.store.host_store import HostStore
 from orbitmesh.runtime.transport.datagrams import DatagramEndpoint
 from orbitmesh.station.node import Station
 from orbitmesh.store.embedded.server import serve_store
+from orbitmesh.store.etcd.members import create_environment
 from orbitmesh.store.witness import Witness
 
 START_POLL_INTERVAL_S = 0.25
@@ -134,6 +135,7 @@ class NodePrograms:
         if self.ports.etcd_members:
             command = self.store.wait_for_member_start(node, partial(self._report_reason, node))
             self.shared.statuses.write_value(node, status)
+            os.environ.update(create_environment())
             execute_with_json_logs(command)
         with closing(self.store.open_embedded_store(node, partial(self._report_reason, node))) as store:
             server_socket = self._create_server_socket(node)

@@ -27,6 +27,8 @@ QUOTA_VARIABLE = "ORBITMESH_ETCD_QUOTA_BYTES"
 DATA_DIRECTORY_NAME = "etcd"
 RETAINED_DIRECTORY_PREFIX = "replaced-etcd-"
 LOG_SEGMENT_BYTES = 64_000_000
+HEAP_GROWTH_PERCENT = 300
+"""Go's GOGC. A third of the default's collections, for twice the heap (journal/store-throughput.md)."""
 
 
 @dataclass(frozen=True)
@@ -216,6 +218,11 @@ def create_command(member: EtcdMember, data_directory: Path, tls: TlsFiles) -> l
         "--logger=zap",
         "--log-level=error",
     ]
+
+
+def create_environment() -> dict[str, str]:
+    """Return a member's environment variables. The operator's take precedence."""
+    return {"GOGC": str(HEAP_GROWTH_PERCENT), **os.environ}
 
 
 def _read_version(program: str) -> tuple[int, ...]:
