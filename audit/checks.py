@@ -208,8 +208,11 @@ def check_deletion(record: Record) -> Iterator[str]:
         counts = {item.end_index for item in stream.connections if item.ending == "done"}
         if len(counts) > 1 or (counts and stream.count_tokens() > max(counts)):
             yield f"{stream.key}: its readings end after {sorted(counts)} tokens, or continue beyond them"
+        # A slow replay can repeat these tokens at any later time.
+        due_s = deleted_s[0] + MAX_GAP_S
+        known = {token.index for item in stream.connections for token in item.tokens if token.time_s <= due_s}
         for connection in stream.list_connections("read", "replay"):
-            if any(token.time_s > deleted_s[0] + MAX_GAP_S for token in stream.list_new_tokens(connection)):
+            if any(token.index not in known for token in stream.list_new_tokens(connection)):
                 yield f"{_describe(record, stream, connection)} generated tokens after the DELETE"
 
 

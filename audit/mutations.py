@@ -164,6 +164,13 @@ def delay_every_tenth_token(record: Record, stream: Stream) -> None:
     ]
 
 
+def ignore_deletion(_record: Record, stream: Stream) -> None:
+    """Every reading gets one more token, long after the DELETE."""
+    time_s = max(connection.ended_s for connection in stream.connections) + 2 * checks.MAX_GAP_S
+    for connection in stream.list_connections("read", "replay"):
+        connection.tokens.append(Token(time_s, connection.end_index, 0, "", 1, "", msgspec.Raw(b"null")))
+
+
 def add_run_error(record: Record, _stream: Stream) -> None:
     record.run_errors = [*record.run_errors, "planted"]
 
@@ -210,6 +217,7 @@ MUTATIONS: list[tuple[checks.Check, Selector, Mutation]] = [
     (checks.check_idempotency, is_plain, set_connection(1, stream_id="other")),
     (checks.check_idempotency, is_plain, accept_other_body),
     (checks.check_deletion, is_deleted, remove_token(-1, -1)),
+    (checks.check_deletion, is_deleted, ignore_deletion),
     (checks.check_continuation, is_continued, set_connection(-1, ending="disconnected", tokens=[])),
     (checks.check_recovery, is_plain, set_samples(leaders=[])),
     (checks.check_recovery, is_plain, set_samples(stopped_nodes=["sat-99-99"])),

@@ -356,3 +356,8 @@ One attempt to restore that, with a tenth prompt, failed: the request was still 
 
 `test_bands_admit_nothing_if_a_token_needs_more_link_time_than_the_gap_timeout` and `test_refusal_of_an_idle_cluster_names_the_link_rate` required that such a cluster refuses a request and names the link rate.
 It [no longer starts](bugs/311-admission-limits.md#a-token-that-needs-most-of-the-gap-timeout-open). One test with the same scenario requires that, and the same name in the error. Nobody but its author has read this change.
+
+## The audit's check of `DELETE`
+
+`check_deletion` reported a replay of 100 saved tokens as new, because it took 4.6 s. It now counts only tokens that no connection had received within 10 s of the `DELETE`.
+A new planted defect, a further token in every reading, is reported. Nobody but its author has read this change.

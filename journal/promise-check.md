@@ -32,9 +32,14 @@ measured on real processes on one host with 32 cores, unless they say otherwise.
 | A store with no current disk answers nothing, and `up` does not become ready with it | `store.md` | `stale_store` |
 | Streams of 0.1.0 replay unchanged, and continue as the new reference does | `store.md`, `promises.md` | `audit/upgrade.py` |
 | No process outlives the launcher | Interface | `process_exit` |
+| A stream has one model, and enforced JSON fits its schema | `promises.md`, `api.md` | `single_model`, `rollout`, `schema` |
+| A stream keeps its tier, and no tier takes a `priority` seat | `api.md` | `tiers` |
+| A client that retries finishes its stream, also after a preemption | `promises.md`, `api.md` | `completion` |
+| Each saved token counts once in the usage | `accounts.md` | `usage` |
+| Link failures cost at most 1.5x at p99 | Requirements | `slowdown`, with the run's median as the baseline. It can only support the promise |
 
-Not checked here: the 1.5x bound on p99 ITL, which needs a pair of runs without node faults
-(`orbitmesh verify --baseline`); retention; API keys; several hosts; power loss; damaged entries;
+Not checked here: a violation of the 1.5x bound, which needs a pair of runs without node faults
+(`orbitmesh verify --baseline`); retention; the keys' isolation, shares and limits; batches; drains; fleet changes; public prefixes; power loss; damaged entries;
 `--accept-stale-store`; backups. A chat's prompt token ids
 are the station's own; half of the sessions send token ids instead. A trace is what the satellites report.
 
@@ -58,7 +63,7 @@ with satellites a lost token would be computed again and look saved.
 
 ## Each check can fail
 
-Every run plants 31 defects in copies of its own record (`audit/mutations.py`), and fails unless each is
+Every run plants 49 defects in copies of its own record (`audit/mutations.py`), and fails unless each is
 reported. In addition, `small` ran with a station that sends tokens before they are saved and has no gap or
 prefill timeout. The audit reported 11 violations of `durability`, 356 of `immutability`, 3 of `gaps`, 3 of
 `prefill_timeout`, 11 of `errors` and 9 of `continuation`.
@@ -329,3 +334,31 @@ It found [one bug](bugs/status-needs-leader.md), and left three leads, which nob
 - A restore over a rolled-back or lost store reused epoch numbers, from 14 back to 12, so a restored token can name another plan. Seen once.
 - The rollout record was gone when the first start after the upgrade was also a restore without the store's disks. Replays were whole. Seen once.
 - By the code, deleting the copies in `models/` at the upgrade makes satellites fetch the deployed weights again.
+
+## Several hosts, and tiers with preemption
+
+A tester who wrote none of the product added `--hosts`, the profiles `fleet` and `tiers`, and the last four checks of [the table](#the-promises). **No token was wrong, changed or lost, and usage was exact, in every run that reached its checks.**
+All ran on real processes on `small`, on nine cores that other work saturated, with a p99 lateness of 120 to 500 ms. They are evidence about correctness only. All but the first have the stand-in cut to 4 layers.
+
+| Run | Tokens | Preemptions, and streams that resumed | Result |
+| --- | --- | --- | --- |
+| `fleet` in 240 s: bands, 4 hosts, 17 faults | 827 | None | **`continuation` fails for 7 of 10 streams,** whose resumes got `generation_stalled` for 60 s. The likely cause, not confirmed, is the starvation below |
+| `fleet` in 660 s, the same otherwise | 9,666 | 2, 1 of 1 | One false alarm of `deletion`. The record passes the corrected check |
+| `tiers` on bands, 28 sessions | 4,122 | 4, 3 of 3 | Passes |
+| `tiers` on fixed lanes, 36 sessions | | | Interrupted, with no token from 150 to 270 s, and not checked |
+| `tiers` on fixed lanes, 32 sessions, `time_scale` 4 | 2,313 | 12, 9 of 9 | Every stream finished. **`gaps`, `responsiveness`, `recovery` and `run` fail,** all from 49 to 92 s, while the next row raised the load average to 1,300 |
+| `fleet` on `lumara`, 12 sessions | | | Not ready after 300 s on those cores. So `fleet` had not run at full size |
+
+The audit has no `time_scale`, so a wrapper slowed its clock for that run.
+
+**Other kinds of request.** A throwaway script, which was not tested with planted defects, sent 14 requests to an idle cluster on bands. It repeated them at the `flex` tier through 12 preemptions, and kills and pauses of a station and the store.
+They were streamed and background Responses, required calls, `n = 3`, prompt lists with `echo`, partial stop strings, penalties, and a batch of six lines. Every event and result was equal apart from ids, times, epochs, tiers and cached tokens, and so was the usage.
+
+**Satellites starve on shared cores.** Late satellites [raise their niceness](host-transport.md) to 12. Behind other programs' busy processes they then get almost no CPU, and stay late.
+In the interrupted run all 32 had that niceness, the median lateness was 90 ms, and the controller began to replace working satellites. Give a host its own cores.
+
+**The audit's own defects,** found in these runs:
+
+- `deletion` took a replay that lasted over 1 s for new tokens. It now ignores the tokens that had arrived within 10 s of the `DELETE`, and a new planted defect shows that it still reports a `DELETE` without effect.
+- The planted defects needed a stream that had met no error. They now merge a stream's connections.
+- A scan of `/proc` for a launcher's processes did not finish in a minute on saturated cores.
