@@ -34,7 +34,7 @@ class LinkReportAcknowledgement(LazyMessage):
 
 
 class LinkNotice(LazyMessage):
-    """The failed_neighbors of a satellite's latest LinkReport, for its other neighbors."""
+    """A satellite's failed links to the other rings of its band, for the adjacent members of its ring."""
 
     failed_neighbors: tuple[int, ...]
 

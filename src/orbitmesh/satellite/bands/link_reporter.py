@@ -4,6 +4,7 @@ import math
 from functools import partial
 from typing import Final
 
+from orbitmesh.orbit.interval_links import get_node_phase
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.link_messages import (
@@ -14,6 +15,7 @@ from orbitmesh.protocol.link_messages import (
     Starvation,
 )
 from orbitmesh.routing.network import Network
+from orbitmesh.satellite.weights.inventory import Inventory
 
 _START_DELAY_S: Final = 0.1
 """Every link counts as down until the driver has reported the live ones."""
@@ -21,6 +23,10 @@ ACKNOWLEDGEMENT_TIMEOUT_S: Final = 1.0
 """It is twice the last round trip if that is longer, so that a saturated host gets no extra reports."""
 STATION_BACKOFF_S: Final = 30.0
 """A station that has not acknowledged a report is the last choice for this long."""
+STATION_CHOICE_S: Final = 120.0
+"""The nearest station is searched again after this time, in which a route's delay changes by about 3 ms."""
+REPEAT_SPREAD: Final = 0.2
+"""Repeats are early by up to this share of their interval, so that those of one snapshot are spread."""
 
 
 class LinkReporter:
@@ -30,7 +36,10 @@ class LinkReporter:
     neighbor, or the satellite is starved.
     """
 
-    def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, inventory: Inventory
+    ) -> None:
+        self._inventory = inventory
         self._environment = environment
         self._context = context
         self._network = network
@@ -40,6 +49,9 @@ class LinkReporter:
         self._timeout_s = ACKNOWLEDGEMENT_TIMEOUT_S
         self._timeout_times: dict[int, float] = {}
         """By station, when it last failed to acknowledge a report."""
+        self._station, self._choice_time = -1, -math.inf
+        self._notices: dict[int, tuple[int, ...]] = {}
+        """By neighbor, the failed_neighbors of its last LinkNotice."""
         self._timer: Cancellable | None = None
         network.subscribe(LinkReportAcknowledgement, self._handle_acknowledgement)
         environment.call_at(environment.now + _START_DELAY_S, self._start_reports)
@@ -76,22 +88,36 @@ class LinkReporter:
         if state == self._reported and not is_repeat:
             return
         if failed != self._reported[0]:
-            for neighbor in filter(network.is_link_usable, neighbors):
-                network.send(neighbor, LinkNotice(failed))
+            self._send_notices(failed)
         # A repeat can be due in the instant of a change, and its route can be the slower one.
         self._reported, self._report_time = state, max(now, math.nextafter(self._report_time, math.inf))
-        timeout_times = {
-            key: time for key, time in self._timeout_times.items() if now < time + STATION_BACKOFF_S
-        }
-        station = min(
-            self._context.nodes.stations,
-            key=lambda key: (timeout_times.get(key, -math.inf), network.get_route_delay(key)),
-        )
+        station = self._choose_station(now)
         network.send(station, LinkReport(node_id, self._report_time, *state), is_repeated=True)
         self._cancel_timer()
         # Stations have no route to a satellite that counts as lost.
         timeout_s = LINK_REPORT_INTERVAL_S if self._environment.starvation else self._timeout_s
         self._timer = self._environment.call_at(now + timeout_s, self._handle_timeout, station)
+
+    def _send_notices(self, failed: tuple[int, ...]) -> None:
+        """Only the adjacent members of the ring forward states, and only those of the band's other rings."""
+        node_id, plans = self._environment.node_id, self._inventory.get_ready_plans()
+        if not plans or node_id not in (rings := plans[-1].stage_indexes):
+            return
+        failed = tuple(key for key in failed if rings.get(key, rings[node_id]) != rings[node_id])
+        for neighbor in filter(self._network.is_link_usable, self._neighbors):
+            if rings.get(neighbor) == rings[node_id] and failed != self._notices.get(neighbor, ()):
+                self._notices[neighbor] = failed
+                self._network.send(neighbor, LinkNotice(failed))
+
+    def _choose_station(self, now: float) -> int:
+        """Return the nearest station without a recent timeout. Comparing all costs more than the report."""
+        get_delay = self._network.get_route_delay
+        times = {key: time for key, time in self._timeout_times.items() if now < time + STATION_BACKOFF_S}
+        if times or now >= self._choice_time + STATION_CHOICE_S or get_delay(self._station) == math.inf:
+            stations = self._context.nodes.stations
+            self._station = min(stations, key=lambda key: (times.get(key, -math.inf), get_delay(key)))
+            self._choice_time = -math.inf if times else now
+        return self._station
 
     def _handle_timeout(self, station: int) -> None:
         self._timeout_times[station] = self._environment.now
@@ -104,7 +130,8 @@ class LinkReporter:
         if message.time >= self._report_time:
             self._cancel_timer()
             if any(self._reported):
-                time = max(self._report_time + LINK_REPORT_INTERVAL_S, self._environment.now)
+                share = 1 - REPEAT_SPREAD * get_node_phase(self._environment.node_id)
+                time = max(self._report_time + share * LINK_REPORT_INTERVAL_S, self._environment.now)
                 self._timer = self._environment.call_at(time, self._report_links, True)
 
     def _cancel_timer(self) -> None:

@@ -30,7 +30,7 @@ class BandSatellite:
         self._worker = PrefillWorker(
             environment, context, network, inventory, self.held, self._decoder.runner.advance_passes
         )
-        LinkReporter(environment, context, network)
+        LinkReporter(environment, context, network, inventory)
         NeighborProbes(environment, context, network)
         OutageNotices(environment, context, network)
         inventory.switch_handlers.append(self._follow_model)
