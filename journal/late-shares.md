@@ -27,6 +27,19 @@ A lent pass holds the board, so no other event of its satellite changes when its
 
 No simulated time changes. In `test_late_shares.py`, a stall of 20 ms inside a stage now ends the stage at the time of an undisturbed one.
 
+## The work of a snapshot
+
+A token whose stage ends during the burst, or whose report is on its way down, is still late. So the burst itself must be short. In the simulated main job, the 30 ms after a snapshot took three to four times the usual CPU,
+and the next 200 ms almost twice. The first part had these messages:
+
+| Work | Before | Change |
+| --- | --- | --- |
+| Notices to neighbors | 1,033, each an entry of the interpreter | Only for a link between a band's rings, and only within the ring: about 190 (calculated) |
+| Link reports | 520, of which about 150 were repeats, because two intervals equal a snapshot | Each satellite repeats up to a fifth earlier, by its id |
+| The choice of a report's station | 12 downlinks per report, and 14% of that profile | It is kept for 120 s, unless a station times out or has no route |
+
+The second part is the new routes and prefill plans. 472 of the stations' 826 placements were repeats that awaited their confirmation, but those cost almost nothing.
+
 ## Not built
 
 | Option | Why not |

@@ -1,5 +1,7 @@
 """The messages that failed links cause. At a snapshot, a third of the satellites send them at once."""
 
+from itertools import pairwise
+
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkNotice, LinkReport
 from tests.support.mesh_client import filter_messages, record_messages
@@ -46,5 +48,5 @@ def test_reports_of_one_instant_are_repeated_at_different_times_within_the_inter
     cluster.run_for(LINK_REPORT_INTERVAL_S + 0.1)
     times = sorted(time for time, _ in {(report.time, report.satellite) for report in reports})
     assert len(times) == 8 and times[3] == times[0]
-    assert all(later > earlier + 0.01 for earlier, later in zip(times[3:], times[4:], strict=False))
+    assert all(later > earlier + 0.01 for earlier, later in pairwise(times[3:]))
     assert times[-1] <= times[0] + LINK_REPORT_INTERVAL_S
