@@ -64,3 +64,18 @@ A first fix made it immediate and named the link rate, but `/health` stayed 200.
 At 2 Mbit/s, a token needs 5.8 s alone, and 4 of 12 admitted streams got `generation_stalled`. The limit leaves no margin for other streams' tokens, prefills and copies.
 A lower limit does not suffice, because 1 of only 4 streams on 4 bands stalls in the simulator. Refusing every request at that rate would also refuse the 8 that finished, so it was not built.
 `test_bands_stall_no_stream_whose_token_needs_most_of_the_gap_timeout` is a strict expected failure.
+
+## A second attempt at both open cases
+
+Simulated, once each, with the two tests' scenarios. Their timelines show a cause that both descriptions above omit: a copy gives up after three timeouts of 1 s, whatever the link's rate.
+At 0.25 to 0.5 Mbit/s one row takes 0.26 to 0.52 s per hop. The station then takes the rows for lost and repeats the prefill, which is no progress. That is each test's first error.
+
+| Change | Six prompts at 0.5 Mbit/s | Four streams at 0.25 Mbit/s |
+| --- | --- | --- |
+| None | A prompt of 100 tokens stalls after 146 s | A prompt stalls before its first pass |
+| A copy's timeout is at least the link time of its window | No error in 400 s, but the prompt of 400 tokens is still copying | Every copy ends. A first pass on three members exceeds 8.5 s |
+| Pairs only | Not run | 3 of 4 stall |
+| Both | Not run | 2 of 4 stall. A token takes 6.4 s, and each stall follows a slide |
+
+A lone prompt of 400 tokens at 0.5 Mbit/s stalled in its copy after 800 s. With the longer timeout it had its first token after 700 s, and then stalled.
+The longer timeout passes neither test, and changes nothing above 1.6 Mbit/s (calculated), where the stand-in starts at all from 1.5, so it was not kept. What remains is a token that leaves no time for a slide.
