@@ -338,7 +338,7 @@ It found [one bug](bugs/status-needs-leader.md), and left three leads, which nob
 ## Several hosts, and tiers with preemption
 
 A tester who wrote none of the product added `--hosts`, the profiles `fleet` and `tiers`, and the last four checks of [the table](#the-promises). **No token was wrong, changed or lost, and usage was exact, in every run that reached its checks.**
-All ran on real processes on `small`, on nine cores that other work saturated, with a p99 lateness of 120 to 500 ms. They are evidence about correctness only. All but the first have the stand-in cut to 4 layers.
+All ran on real processes on `small`, on nine cores that other work saturated, with a p99 lateness of 60 to 500 ms. They are evidence about correctness only. All but the first have the stand-in cut to 4 layers.
 
 | Run | Tokens | Preemptions, and streams that resumed | Result |
 | --- | --- | --- | --- |
@@ -346,12 +346,14 @@ All ran on real processes on `small`, on nine cores that other work saturated, w
 | `fleet` in 660 s, the same otherwise | 9,666 | 2, 1 of 1 | One false alarm of `deletion`. The record passes the corrected check |
 | `tiers` on bands, 28 sessions | 4,122 | 4, 3 of 3 | Passes |
 | `tiers` on fixed lanes, 36 sessions | | | Interrupted, with no token from 150 to 270 s, and not checked |
-| `tiers` on fixed lanes, 32 sessions, `time_scale` 4 | 2,313 | 12, 9 of 9 | Every stream finished. **`gaps`, `responsiveness`, `recovery` and `run` fail,** all from 49 to 92 s, while the next row raised the load average to 1,300 |
+| `tiers` on fixed lanes, 32 sessions, `time_scale` 4 | 2,313 | 12, 9 of 9 | Every stream finished. **`gaps`, `responsiveness`, `recovery` and `run` fail,** all from 49 to 92 s, while the start of `lumara` raised the load average to 1,300 |
+| The same with another seed, `time_scale` 3, and a load of 60 s instead of 70 | 3,690 | 14, 9 of 9 | Passes |
+| One disk round on fixed lanes, embedded store | 844 | None | Passes |
 | `fleet` on `lumara`, 12 sessions | | | Not ready after 300 s on those cores. So `fleet` had not run at full size |
 
-The audit has no `time_scale`, so a wrapper slowed its clock for that run.
+The audit has no `time_scale`, so a wrapper slowed its clock for those two runs.
 
-**Other kinds of request.** A throwaway script, which was not tested with planted defects, sent 14 requests to an idle cluster on bands. It repeated them at the `flex` tier through 12 preemptions, and kills and pauses of a station and the store.
+**Other kinds of request.** A throwaway script, which was not tested with planted defects, sent 14 requests to an idle cluster, once on each layout. It repeated them at the `flex` tier through 12 and 13 preemptions, and kills and pauses of stations and the store.
 They were streamed and background Responses, required calls, `n = 3`, prompt lists with `echo`, partial stop strings, penalties, and a batch of six lines. Every event and result was equal apart from ids, times, epochs, tiers and cached tokens, and so was the usage.
 
 **Satellites starve on shared cores.** Late satellites [raise their niceness](host-transport.md) to 12. Behind other programs' busy processes they then get almost no CPU, and stay late.
