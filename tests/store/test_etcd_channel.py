@@ -133,6 +133,6 @@ import sys
 import orbitmesh.runtime.launcher.launcher
 from orbitmesh.store.client import create_store_client
 create_store_client("etcd://127.0.0.1:1", None)
-print(sorted({"hpack", "google.protobuf"} & sys.modules.keys()))
+print(sorted({"grpclib", "h2", "google.protobuf"} & sys.modules.keys()))
 """
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "[]\n"

@@ -44,8 +44,7 @@ class EtcdChannel:
         never sent, because a repeated transaction could report that its own write made it fail.
         """
         # Only a process that calls etcd loads gRPC. Satellites inherit the launcher's modules.
-        from orbitmesh.store.etcd.connection import MemberConnection
-        from orbitmesh.store.etcd.grpc_protocol import CallFailedError
+        from orbitmesh.store.etcd.connection import CallFailedError, MemberConnection
 
         if not self._connections:
             self._connections = [MemberConnection(address, self._ssl_context) for address in self._addresses]
