@@ -361,3 +361,9 @@ It [no longer starts](bugs/311-admission-limits.md#a-token-that-needs-most-of-th
 
 `check_deletion` reported a replay of 100 saved tokens as new, because it took 4.6 s. It now counts only tokens that no connection had received within 10 s of the `DELETE`.
 A new planted defect, a further token in every reading, is reported. Nobody but its author has read this change.
+
+## Lost layers whose rows the lane has
+
+The new owner of a lost layer now [copies the rows that the lane has](bugs/303-long-runs.md#with-the-standing-pipelines). `test_lost_stop_of_a_whole_layer_only_makes_the_rows_of_finished_positions` then failed its *lower* limit
+on that owner's board time, and seven other tests of a layer's rebuild passed with less to rebuild. All eight now call `ignore_lane_rows`, which restores their former conditions. No limit, seed or assertion changed.
+Nobody but its author has read this change.

@@ -25,6 +25,7 @@ from tests.support.pipelines import (
     count_jobs,
     draw_workers,
     get_owner,
+    ignore_lane_rows,
     list_plans,
     move_layer,
     override_workers,
@@ -196,6 +197,7 @@ def lose_stops(cluster, pipelines, tasks):
 
 
 def test_lost_stop_repeats_no_chunk_for_a_later_layer_that_is_already_rebuilt(tiny_model, monkeypatch):
+    ignore_lane_rows(monkeypatch)
     cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS)
     chains, stream = record_messages(monkeypatch, WorkerChain), open_stream(cluster, create_token_ids(801), 1)
     cluster.run_for(2)
@@ -210,6 +212,7 @@ def test_lost_stop_repeats_no_chunk_for_a_later_layer_that_is_already_rebuilt(ti
 
 def test_entrance_does_not_pace_the_chunks_that_only_rebuild_rows(tiny_model, monkeypatch):
     """At one stop per layer, their rows take a third of the stop time."""
+    ignore_lane_rows(monkeypatch)
     cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS, depth=1)
     chains, stream = record_messages(monkeypatch, WorkerChain), open_stream(cluster, create_token_ids(401), 1)
     cluster.run_for(8)
@@ -232,6 +235,7 @@ def start_with_one_stop_for_layer_2(checkpoint, monkeypatch, token_count, *setti
 
 def test_lost_stop_of_a_whole_layer_only_makes_the_rows_of_finished_positions(tiny_model, monkeypatch):
     """The whole layer would take over 9 s for them."""
+    ignore_lane_rows(monkeypatch)
     reports = record_messages(monkeypatch, PrefillProgress)
     cluster, stream, chains = start_with_one_stop_for_layer_2(
         tiny_model, monkeypatch, 121, "board.gflops=1.8"
@@ -258,6 +262,7 @@ def test_late_last_report_of_a_dropped_stop_does_not_end_its_layers_rebuild(tiny
 
 @pytest.mark.parametrize("copy_s", [0, 0.5])
 def test_lost_earlier_owner_of_a_split_layer_costs_no_finished_position(tiny_model, monkeypatch, copy_s):
+    ignore_lane_rows(monkeypatch)
     cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS)
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream, workers = open_stream(cluster, create_token_ids(281), 1), pipelines[0]

@@ -17,7 +17,14 @@ from tests.support.mesh_client import (
     record_messages,
 )
 from tests.support.mesh_cluster import BANDS, start_mesh
-from tests.support.pipelines import count_jobs, get_owner, list_plans, move_layer, override_workers
+from tests.support.pipelines import (
+    count_jobs,
+    get_owner,
+    ignore_lane_rows,
+    list_plans,
+    move_layer,
+    override_workers,
+)
 
 SNAPSHOT_S = 10
 RECOVERY_TIMEOUT_S = 13
@@ -91,6 +98,7 @@ def test_lost_layer_that_an_earlier_worker_finished_needs_no_restart(stand_in, m
 
 def test_lost_layer_precedes_other_prompts_on_its_new_worker(tiny_model, monkeypatch):
     """With a third of that board, its 100 finished positions would take over 8.5 s."""
+    ignore_lane_rows(monkeypatch)
     cluster = start_mesh(tiny_model, None, *BANDS)
     reports, pipelines = record_messages(monkeypatch, PrefillProgress), []
 
@@ -151,6 +159,7 @@ def test_only_a_holders_last_report_ends_a_layers_rebuild(tiny_model, monkeypatc
 @pytest.mark.parametrize("copy_s", [0, 0.5])
 def test_lost_earlier_worker_costs_only_the_rows_that_were_not_copied(tiny_model, monkeypatch, copy_s):
     """The owner also makes the layer's rows, so no other worker can send them again."""
+    ignore_lane_rows(monkeypatch)
     cluster, moves = start_mesh(tiny_model, None, *BANDS), []
     override_workers(
         monkeypatch,
@@ -214,6 +223,7 @@ def test_lost_chunk_is_sent_again(tiny_model, monkeypatch, token_count, position
 
 def test_lost_layer_computes_only_the_rows_of_finished_positions(tiny_model, monkeypatch):
     """The whole layer would take over 9 s for them."""
+    ignore_lane_rows(monkeypatch)
     cluster = start_mesh(tiny_model, None, *BANDS, "board.gflops=1.8")
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(121), 1)
@@ -225,6 +235,7 @@ def test_lost_layer_computes_only_the_rows_of_finished_positions(tiny_model, mon
 
 def test_layer_after_a_rebuilt_one_can_be_lost_too(tiny_model, monkeypatch):
     """Its input is the part of the first rebuild that was deferred."""
+    ignore_lane_rows(monkeypatch)
     cluster = start_mesh(tiny_model, None, *BANDS)
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(301), 1)

@@ -8,6 +8,7 @@ from orbitmesh.placement.bands.pipeline_shape import TASKS_PER_LAYER, create_pip
 from orbitmesh.placement.plan import NO_QUARTER
 from orbitmesh.protocol.holder_messages import HoldRows
 from orbitmesh.protocol.prefill_messages import list_owners
+from orbitmesh.station.bands.prefill.job import PrefillJob
 from orbitmesh.station.bands.prefill.stream_prefill import StreamPrefill
 from tests.support.mesh_cluster import start_mesh
 
@@ -22,6 +23,11 @@ def override_workers(monkeypatch, choose_workers):
         return advance_job(prefill, placement)
 
     monkeypatch.setattr(StreamPrefill, "advance_job", advance_with_workers)
+
+
+def ignore_lane_rows(monkeypatch):
+    """A lost layer computes all its rows again, as it does if the lane has none yet."""
+    monkeypatch.setattr(PrefillJob, "_add_lane_holders", lambda *_: None)
 
 
 def draw_workers(cluster, depth, random):

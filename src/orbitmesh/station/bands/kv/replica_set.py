@@ -109,6 +109,10 @@ class KvReplicaSet:
     def list_ready_holders(self) -> tuple[int, ...]:
         return self._lane.list_ready(self.row_count)
 
+    def get_lane_source(self) -> RowSource:
+        """Return the rows that the lane's holders have."""
+        return self._lane.get_source(self.row_count)
+
     def have_members_rows(self, placement: Placement, row_count: int) -> bool:
         return set(self._lane.list_ready(row_count)).issuperset(chain(*placement.lane.groups))
 
@@ -144,7 +148,7 @@ class KvReplicaSet:
     def reopen_run(self, was_decoding: bool) -> None:
         """Replace a stalled run. The holders of one that was decoding become the source."""
         if was_decoding:
-            self._set_source(self._lane.get_source(self.row_count))
+            self._set_source(self.get_lane_source())
         self._lane.run.close()
         self.open_run()
 
@@ -181,7 +185,7 @@ class KvReplicaSet:
         self._lane.update_holders(placement, decoding_groups, self._owner.token_ids, source)
         self._members = set(chain(*(decoding_groups or placement.lane.groups)))
         if decoding_groups:
-            self.remote.follow_placement(placement.replica, lambda: self._lane.get_source(self.row_count))
+            self.remote.follow_placement(placement.replica, self.get_lane_source)
 
     def start_mirroring(self, members: Iterable[int]) -> None:
         """Call when members have all rows. From then on, the lane's holders have the only ones."""
@@ -269,7 +273,7 @@ class KvReplicaSet:
 
     def merge_sources(self, failed_satellites: Collection[int]) -> None:
         """Add the lane's holders to source, and remove failed_satellites. A new prefill starts from that."""
-        copied = self._lane.get_source(self.row_count)
+        copied = self.get_lane_source()
         source = self._source or copied
         holders = {}
         for layer, satellites in source.holders.items():

@@ -1,6 +1,6 @@
 """One attempt to compute a stream's missing KV rows on a pipeline."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -51,6 +51,7 @@ class PrefillJob:
         source: RowSource | None,
         workers: Workers,
         handle_reply: ReplyHandler,
+        get_lane_source: Callable[[], RowSource],
     ) -> None:
         """token_ids has the positions that need rows. source has those of them that were computed before."""
         directory, context, request = services.runs, services.context, owner.request
@@ -63,6 +64,7 @@ class PrefillJob:
         """Of this job alone, which is not restarted while it repeats the work of an earlier one."""
         self._directory = directory
         self._owner = owner
+        self._get_lane_source = get_lane_source
         self._start_time = self._report_time = self._renewal_time = directory.environment.now
         position_count = len(token_ids) - self.start_position
         chunk_size = choose_chunk_size(context, position_count, services.window.average_lateness_s)
@@ -161,6 +163,7 @@ class PrefillJob:
                 earlier[layer] = tuple(dict.fromkeys((old, *earlier[layer])))
         self._plan = replace(plan, version=plan.version + 1, workers=workers, earlier_workers=tuple(earlier))
         if lost:
+            self._add_lane_holders(_find_lost_layers(plan, lost), lost_satellites)
             self._record_losses(lost, plan)
         tasks = [task for task, worker in enumerate(workers) if worker != plan.workers[task]]
         receivers = {
@@ -205,6 +208,21 @@ class PrefillJob:
         self._directory.close_run(self.run_id)
         workers = sorted(self.list_workers(), key=lambda worker: worker in lost_satellites)
         self._send_chains(CloseRun(self.run_id, is_handover), workers, CHAIN_LENGTH)
+
+    def _add_lane_holders(self, layers: set[int], lost_satellites: Collection[int]) -> None:
+        """Make a holder of the lane an earlier owner of each of layers, so that the new one copies its rows.
+
+        Computing a long prompt's rows again outlasts the progress timeout (journal/bugs/303-long-runs.md).
+        """
+        source = self._get_lane_source().exclude_holders(lost_satellites)
+        earlier = list(self._plan.earlier_workers)
+        for layer in sorted(layers) if source.row_count > self.start_position else ():
+            for holder in source.holders[layer][:1]:
+                earlier[layer] = tuple(dict.fromkeys((*earlier[layer], holder)))
+                self._receivers[holder] = None
+                known_count = self._reported_positions.get((holder, layer), 0)
+                self._reported_positions[holder, layer] = max(known_count, source.row_count)
+        self._plan = replace(self._plan, earlier_workers=tuple(earlier))
 
     def _record_losses(self, lost: set[int], previous_plan: PrefillPlan) -> None:
         plan = self._plan

@@ -164,7 +164,8 @@ class StreamPrefill:
         self.cached_count = min(self.cached_count, start_position)
         if self._first_job_token_count != len(owner.token_ids):
             self._first_job_token_count, self._first_job_position = len(owner.token_ids), start_position
-        return PrefillJob(self._services, owner, owner.token_ids[:-1], source, workers, self._handle_reply)
+        callbacks = (self._handle_reply, self._replicas.get_lane_source)
+        return PrefillJob(self._services, owner, owner.token_ids[:-1], source, workers, *callbacks)
 
     def _record_copy(self, job: PrefillJob, satellite: int, row_count: int) -> None:
         if job.progress.record_count(satellite, row_count):
