@@ -94,7 +94,7 @@ def test_late_satellites_slow_the_prompts_of_a_band(tiny_model):
     assert first_token_delays[1] > 2 * first_token_delays[0]
 
 
-def open_stream_behind_backlog(checkpoint, lateness_s, late_s, calm_s):
+def open_stream_behind_backlog(checkpoint, lateness_s, late_s, calm_s, prompt_length=1500):
     """The prompts are within the backlog's limit on boards that are on time, and over it on late ones."""
     cluster = start_mesh(checkpoint, None, *BANDS)
     open_stream(cluster, create_token_ids(2), 1500, return_trace=False).wait_for_tokens(1)
@@ -103,7 +103,7 @@ def open_stream_behind_backlog(checkpoint, lateness_s, late_s, calm_s):
     if calm_s:
         set_lateness(cluster, 0.0)
         cluster.run_for(calm_s)
-    prompts = [open_stream(cluster, create_token_ids(1500, seed), 1) for seed in range(9)]
+    prompts = [open_stream(cluster, create_token_ids(prompt_length, seed), 1) for seed in range(9)]
     cluster.run_for(1)
     return cluster, prompts, open_stream(cluster, create_token_ids(2, 9), 1)
 
@@ -114,6 +114,15 @@ def open_stream_behind_backlog(checkpoint, lateness_s, late_s, calm_s):
 )
 def test_prefill_backlog_counts_lasting_lateness(tiny_model, lateness_s, late_s, calm_s, error_code):
     _, prompts, latest = open_stream_behind_backlog(tiny_model, lateness_s, late_s, calm_s)
+    latest.wait_for_end()
+    assert (latest.error and latest.error.code) == error_code
+    assert not any(stream.error for stream in prompts)
+
+
+@pytest.mark.parametrize(("late_s", "error_code"), [(0, None), (60, "overloaded")])
+def test_prefill_backlog_refuses_a_prompt_after_a_short_calm(tiny_model, late_s, error_code):
+    """These prompts keep the backlog over its limit for longer than MAX_QUEUE_TIME_S."""
+    _, prompts, latest = open_stream_behind_backlog(tiny_model, 0.012, late_s, 2, prompt_length=1600)
     latest.wait_for_end()
     assert (latest.error and latest.error.code) == error_code
     assert not any(stream.error for stream in prompts)
