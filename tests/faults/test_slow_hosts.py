@@ -3,16 +3,19 @@
 import math
 
 import numpy as np
+import pytest
 
+from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.protocol.scheduler_messages import Placements
 from orbitmesh.runtime.host.lateness import BIN_COUNT, find_lateness_bin
 from orbitmesh.runtime.host.starvation import MIN_HOLD_INTERVAL_COUNT, StarvationDetector
+from orbitmesh.station.bands.restart_limit import MAX_RESTART_COUNT
 from tests.faults.test_lost_region import RINGS, SLOT_COUNT
 from tests.faults.test_starved_hosts import set_lateness
 from tests.support.host_cpus import HostCpus
-from tests.support.mesh_client import create_token_ids, open_stream, record_messages
-from tests.support.mesh_cluster import STRIP_SHELL, start_mesh
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
+from tests.support.mesh_cluster import BANDS, STRIP_SHELL, start_mesh
 
 HOST_COUNT = 8
 
@@ -92,3 +95,25 @@ def test_no_host_counts_as_lost_while_most_are_late(tiny_model, monkeypatch):
     assert not any(message.lost_satellites for message in messages)
     assert report_starvation(groups[-1:], is_late=True) == set(groups[-1])
     assert not report_starvation(groups[HOST_COUNT // 2 :], is_late=True)
+
+
+@pytest.mark.parametrize("has_lost_passes", [False, True])
+def test_streams_that_stall_together_restart_only_a_few_at_a_time(tiny_model, monkeypatch, has_lost_passes):
+    """Either nothing reaches the station for 3 s, or every lane has lost its passes."""
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    streams = [open_stream(cluster, create_token_ids(2, seed), 40, return_trace=False) for seed in range(20)]
+    cluster.wait_until(lambda: all(stream.tokens for stream in streams), 10)
+
+    def is_delivered(network, destination, message):
+        if has_lost_passes:
+            return not isinstance(message, GroupHandoff)
+        return destination != streams[0].station or network._node_id not in cluster.nodes.satellites
+
+    with monkeypatch.context() as patch:
+        filter_messages(patch, is_delivered)
+        cluster.run_for(0.5 if has_lost_passes else 3)
+    for stream in streams:
+        stream.check_reply()
+    restart_count = cluster.sum_statuses("restart_total", cluster.nodes.stations)
+    assert restart_count == len(streams) if has_lost_passes else restart_count < 2 * MAX_RESTART_COUNT
+    assert max(stream.get_max_gap() for stream in streams) < 5

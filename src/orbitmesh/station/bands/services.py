@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.prefill.running_prefills import RunningPrefills
+from orbitmesh.station.bands.restart_limit import RestartLimit
 from orbitmesh.station.bands.run_directory import RunDirectory
 
 
@@ -18,5 +19,6 @@ class BandServices(StationServices):
     """The forecast for a typical lane."""
     changed_keys: dict[int, None] = field(default_factory=dict)
     """Of the generations whose requirements may differ from those that were last sent."""
+    restarts: RestartLimit = field(default_factory=RestartLimit)
     lost_satellites: set[int] = field(default_factory=set)
     """As the schedulers last reported them."""

@@ -231,6 +231,9 @@ class BandGeneration(GenerationBase):
             return
         host_delay_s = self._services.window.host_delay_s
         has_loss = self.has_output and self._replicas.is_recovering_from_loss()
+        if may_restart and is_decoding and self._is_stall_unexplained():
+            may_restart = self._services.restarts.has_room(now)
+            self.may_lack_reports |= not may_restart
         self._may_restart = may_restart = may_restart or has_loss
         if self.has_output and not may_restart and self.needs_recovery(0.0):
             self._stalls.restart_progress_timeout(now)  # Its connections have their own deadline.
@@ -336,10 +339,12 @@ class BandGeneration(GenerationBase):
                 self._replicas.announce_prefixes(self.routes.route)
 
     def _has_overdue_reports(self) -> bool:
-        """A lane with a lost holder has more probably lost its pass."""
-        if not (self.may_lack_reports and self.needs_recovery(0.0)):
-            return False
-        return self._services.lost_satellites.isdisjoint(chain(*self._replicas.list_holders()))
+        return self.may_lack_reports and self._is_stall_unexplained()
+
+    def _is_stall_unexplained(self) -> bool:
+        """A lane with a lost holder has more probably lost its pass than its reports."""
+        lost = self._services.lost_satellites
+        return self.needs_recovery(0.0) and lost.isdisjoint(chain(*self._replicas.list_holders()))
 
     def _request_missing_tokens(self, timeout_s: float) -> None:
         """The lane may only have lost reports. Its restart waits for timeout_s, once for each position."""
@@ -425,6 +430,8 @@ class BandGeneration(GenerationBase):
             self._restart_prefill()
             return
         if self.phase is Phase.DECODING:
+            if self._is_stall_unexplained():
+                self._services.restarts.record_start(self.key, self._environment.now)
             self._stalls.record_restart()
         self._replicas.reopen_run(was_decoding=self.phase is Phase.DECODING)
         self.routes.end_passes()
@@ -519,6 +526,7 @@ class BandGeneration(GenerationBase):
             self.shared_row_count = max(self.shared_row_count, self._prefill.awaited_count)
             self._record_prefix_hit(self._prefill.cached_count, self._services.count_event)
         self._has_decoded = True
+        self._services.restarts.record_end(self.key)
         self._replicas.announce_prefixes(route)
         self._enter_phase(Phase.DECODING)
         self._replayed_positions = range(self._replicas.row_count + 1, len(self.token_ids))
@@ -532,6 +540,7 @@ class BandGeneration(GenerationBase):
     def _release_rows(self) -> None:
         if self.key:
             self._record_change()
+            self._services.restarts.record_end(self.key)
         if self.phase is not Phase.WAITING:
             self._prefill.suspend_job()
             self._replicas.close_run(self.routes.route)
