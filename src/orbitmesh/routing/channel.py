@@ -231,7 +231,7 @@ class Channel:
         self.handle_deadlines(now)
 
     def _retransmit_overdue(self, now: float) -> None:
-        """A late node sends only its oldest overdue frame, and then nothing for host_delay_s.
+        """A late node sends only one overdue frame, and the others wait for the oldest one's next deadline.
 
         Its acknowledgements more probably wait in a queue, which retransmissions would lengthen.
         """
@@ -263,10 +263,13 @@ class Channel:
                 has_retransmitted, idle_time = True, self._retransmit_frame(transmission)
             transmission.attempt_count += 1
             backoff_time = idle_time + timeout_s * transmission.attempt_count
-            transmission.deadline = max(idle_time + timeout_s, min(backoff_time, silence_time))
+            transmission.deadline = max(
+                idle_time + timeout_s, min(backoff_time, silence_time), expected_time + host_delay_s
+            )
         if host_delay_s > 0:
-            for transmission in self._list_transmissions():
-                transmission.deadline = max(transmission.deadline, now + host_delay_s)
+            pending = [item for item in self._list_transmissions() if item.attempt_count]
+            for transmission in pending:
+                transmission.deadline = max(transmission.deadline, pending[0].deadline)
         self._functions.remove_finished(self.address)
 
     def _retransmit_frame(self, transmission: Any) -> float:
