@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkNotice, LinkReport
+from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkNotice, LinkReport, NeighborProbe
 from tests.support.mesh_client import filter_messages, record_messages
 from tests.support.mesh_cluster import STRIP_SHELL, start_mesh
 
@@ -50,3 +50,26 @@ def test_reports_of_one_instant_are_repeated_at_different_times_within_the_inter
     assert len(times) == 8 and times[3] == times[0]
     assert all(later > earlier + 0.01 for earlier, later in pairwise(times[3:]))
     assert times[-1] <= times[0] + LINK_REPORT_INTERVAL_S
+
+
+def test_report_of_a_silence_passes_two_lost_stations_in_one_timeout(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, None, *RINGS)
+    reporter, silent = cluster.initial_plan[0].stages[0].members[:2]
+    network, destinations = cluster.get_node(reporter).network, []
+    *lost_stations, live_station = sorted(cluster.nodes.stations, key=network.get_route_delay)
+
+    def record_destination(sender, destination, message):
+        if sender is network and isinstance(message, LinkReport):
+            destinations.append(destination)
+        return not (isinstance(message, LinkReport) and destination in lost_stations)
+
+    filter_messages(monkeypatch, record_destination)
+    cluster.inject("kill", [silent])
+    cluster.call_node(reporter, network.send, silent, NeighborProbe(0))
+    cluster.run_for(0.9)
+    assert destinations == lost_stations[:1]
+    cluster.run_for(0.6)
+    assert live_station in destinations
+    destinations.clear()
+    cluster.run_for(3)
+    assert not destinations

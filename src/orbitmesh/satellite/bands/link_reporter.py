@@ -6,7 +6,7 @@ from typing import Final
 
 from orbitmesh.orbit.interval_links import get_node_phase
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.protocol.link_messages import (
     LINK_REPORT_INTERVAL_S,
     LinkNotice,
@@ -23,6 +23,8 @@ ACKNOWLEDGEMENT_TIMEOUT_S: Final = 1.0
 """It is twice the last round trip if that is longer, so that a saturated host gets no extra reports."""
 STATION_BACKOFF_S: Final = 30.0
 """A station that has not acknowledged a report is the last choice for this long."""
+RETRY_STATION_COUNT: Final = 3
+"""After a timeout, a report of a silence goes to this many stations, because several may be lost too."""
 STATION_CHOICE_S: Final = 120.0
 """The nearest station is searched again after this time, in which a route's delay changes by about 3 ms."""
 REPEAT_SPREAD: Final = 0.2
@@ -49,7 +51,8 @@ class LinkReporter:
         self._timeout_s = ACKNOWLEDGEMENT_TIMEOUT_S
         self._timeout_times: dict[int, float] = {}
         """By station, when it last failed to acknowledge a report."""
-        self._station, self._choice_time = -1, -math.inf
+        self._stations: list[int] = []
+        self._choice_time = -math.inf
         self._notices: dict[int, tuple[int, ...]] = {}
         """By neighbor, the failed_neighbors of its last LinkNotice."""
         self._timer: Cancellable | None = None
@@ -74,7 +77,7 @@ class LinkReporter:
             # A snapshot's other links change in the same instant, and the report needs a route over them.
             self._environment.call_at(self._environment.now, self._report_links, False)
 
-    def _report_links(self, is_repeat: bool) -> None:
+    def _report_links(self, is_repeat: bool, has_timed_out: bool = False) -> None:
         network, node_id, now = self._network, self._environment.node_id, self._environment.now
         plan = self._context.contact_plan
         neighbors = [key for key in self._neighbors if key not in network.dead_satellites]
@@ -91,12 +94,14 @@ class LinkReporter:
             self._send_notices(failed)
         # A repeat can be due in the instant of a change, and its route can be the slower one.
         self._reported, self._report_time = state, max(now, math.nextafter(self._report_time, math.inf))
-        station = self._choose_station(now)
-        network.send(station, LinkReport(node_id, self._report_time, *state), is_repeated=True)
+        is_urgent = has_timed_out and silent and self._environment.lateness_s <= MAX_LATENESS_S
+        stations = self._rank_stations(now)[: RETRY_STATION_COUNT if is_urgent else 1]
+        for station in stations:
+            network.send(station, LinkReport(node_id, self._report_time, *state), is_repeated=True)
         self._cancel_timer()
         # Stations have no route to a satellite that counts as lost.
         timeout_s = LINK_REPORT_INTERVAL_S if self._environment.starvation else self._timeout_s
-        self._timer = self._environment.call_at(now + timeout_s, self._handle_timeout, station)
+        self._timer = self._environment.call_at(now + timeout_s, self._handle_timeout, stations)
 
     def _send_notices(self, failed: tuple[int, ...]) -> None:
         """Only the adjacent members of the ring forward states, and only those of the band's other rings."""
@@ -109,19 +114,19 @@ class LinkReporter:
                 self._notices[neighbor] = failed
                 self._network.send(neighbor, LinkNotice(failed))
 
-    def _choose_station(self, now: float) -> int:
-        """Return the nearest station without a recent timeout. Comparing all costs more than the report."""
+    def _rank_stations(self, now: float) -> list[int]:
+        """Return first the nearest without a recent timeout. Comparing all costs more than the report."""
         get_delay = self._network.get_route_delay
         times = {key: time for key, time in self._timeout_times.items() if now < time + STATION_BACKOFF_S}
-        if times or now >= self._choice_time + STATION_CHOICE_S or get_delay(self._station) == math.inf:
+        if times or now >= self._choice_time + STATION_CHOICE_S or get_delay(self._stations[0]) == math.inf:
             stations = self._context.nodes.stations
-            self._station = min(stations, key=lambda key: (times.get(key, -math.inf), get_delay(key)))
+            self._stations = sorted(stations, key=lambda key: (times.get(key, -math.inf), get_delay(key)))
             self._choice_time = -math.inf if times else now
-        return self._station
+        return self._stations
 
-    def _handle_timeout(self, station: int) -> None:
-        self._timeout_times[station] = self._environment.now
-        self._report_links(is_repeat=True)
+    def _handle_timeout(self, stations: list[int]) -> None:
+        self._timeout_times.update(dict.fromkeys(stations, self._environment.now))
+        self._report_links(is_repeat=True, has_timed_out=True)
 
     def _handle_acknowledgement(self, station: int, message: LinkReportAcknowledgement) -> None:
         self._timeout_times.pop(station, None)
