@@ -123,7 +123,7 @@ The last row missed the limit by 0.17 s, until [urgent prompts](#urgent-prompts-
 | A compact pipeline outside the poles, kept free for priority | It takes 32 of 430 seats, and must follow the orbit |
 | Priority chunks on the lanes' boards, ahead of decoding | Each request would delay 64 streams by 0.3 s. It is the only remedy on a shell without spares, where the ratio is 3.4 (simulated on `small` with 4 layers) |
 
-On fixed lanes, `tests/station/test_tier_waits.py` gives ratios of 1.00 and 1.05 with 4 layers on slow boards. The 1.54 and 1.62 above, with 32 layers on fast boards, were not run again.
+On fixed lanes, `tests/station/test_tier_waits.py` gives ratios of 1.00 and 1.05 with 4 layers on slow boards. With 32 layers, the bundled workloads give 1.00 behind 60 sessions of long prompts and 1.07 behind 100 of long replies, against 1.39 s when idle (simulated on `small`, one seed, no refusal).
 
 One new test failed in three runs of eight, although the simulator is deterministic. That was [a freed array in the slot search](bugs/freed-lane-records.md).
 
@@ -172,7 +172,7 @@ The fluid model from 95 to 250 s, with each pipeline's hop delay added to its tr
 | 400 flex sessions, never preempted | 3.0, 3.25, 3.0 | 7.3, 8.8, 5.5 | 16.7, 26.1, 14.0 | 531, 531, 529 |
 | **Preempted from 0.6** | 3.0, 3.0, 2.75 | 5.2, 6.0, 4.8 | 10.6, 14.8, 8.8 | 530, 530, 528 |
 
-Simulated with the last rule, one seed each. `chat-flex` has not run at full size.
+Simulated with the last rule, one seed each:
 
 | Fleet | Flex | Requests | First token p50 / p90 / longest (s) | p99 ITL (ms) | Flex tokens/s |
 | --- | --- | --- | --- | --- | --- |
@@ -181,7 +181,45 @@ Simulated with the last rule, one seed each. `chat-flex` has not run at full siz
 | `small` with fixed lanes, 14 sessions, 20 to 200 s | No | 37 | 1.94 / 5.7 / 33.3 | 281 | |
 | | 50 sessions | 36 | 1.84 / 5.6 / 34.6 | **304** | 73 |
 
-On fixed lanes, the rule changes little: without it that seed had 1.89 / 5.0 s and 303 ms. The cause of those longer gaps is unknown.
+On fixed lanes, the rule changes little: without it that seed had 1.89 / 5.0 s and 303 ms. Those longer gaps were [chance](#flex-on-lanes-of-its-own).
 
 With 133 sessions on `lumara`, flex gets 216 to 220 tokens/s, as much as the others. Their first tokens change by at most 0.25 s, but the forecast p99 gap rises from 511 to 522 or 524 ms, which is up to 2.5% (calculated, two seeds).
-Giving flex streams the longest links left it at 524 ms, and was not kept. The next option is a lower weight for flex streams in the lanes' cost, so that the others keep their third members.
+Giving flex streams the longest links left it at 524 ms.
+
+Measured on real processes at full size: 61c5795, seed 92, 300 s, one pair. Every token was right.
+
+| Default tier | ITL p50 / p99 (ms) | First token p50 / p99 (s) | Tokens/s |
+| --- | --- | --- | --- |
+| `chat` | 516.6 / 552.3 | 3.62 / 13.1 | 610 |
+| `chat-flex` | 516.9 / 553.6 | 3.57 / 13.4 | 611 |
+
+Both limits hold, but only because flex got no token after the warm-up: 4,373 of its 4,437 requests were refused. The limits are harder to keep at a third of that load, where flex runs.
+
+## Flex on lanes of its own
+
+**Bands.** We listed the default streams with the slowest 2% of the fluid model's tokens. Most shared a lane with a flex stream, on a link of 2.6 to 2.9 ms. Flex streams had taken the free slots of the fast lanes,
+and joining one of theirs saved a default stream two boards. With 133 default sessions and 400 flex ones (calculated):
+
+| Rules | Default tier's forecast p99 gap (ms), seed 0 | Seed 1 |
+| --- | --- | --- |
+| No flex work | 511 | 511 |
+| None | 521 | 525 |
+| Price: flex prompts do not raise that of a third board | 522 | |
+| Price, and weight: a flex stream counts a tenth in a lane's cost. A hundredth gave the same | 522 | |
+| Price, weight, and links: flex streams prefer the longest | 519 | |
+| Price, and separation: a cost for a slot beside the other kind | 523 | |
+| Price, links and separation | 518 | |
+| Weight, links and separation | | 519 |
+| **All four** | **513** | **513** |
+
+No rule helps by itself, and our guess that the weight would suffice was wrong. Flex still gets 208 to 210 tokens/s instead of 216, and its own p99 rises from 523 to 536 ms. Other values of the constants were not tried.
+With new seeds, flex changed the p99 from 508 to 508 ms at 60 sessions, from 511 to 514 at 133, and from 518 to 518 at 190. First tokens changed by at most 5%. At 60 sessions the median gap rose from 473 to 493 ms.
+
+**Fixed lanes.** On `small`, the slowest 1% of the tokens come from one or two link failures, so one seed's p99 shows which lane a stream happened to be on. Flex changed it by -5 to +3% per seed.
+The first tokens were the real cost: default streams counted the flex streams of a lane, and crowded onto fewer lanes. They now ignore those while other lanes have room, and a flex stream leaves a lane that another tier joins.
+
+| 14 sessions and 50 flex ones, 20 to 150 s, four seeds pooled (simulated) | ITL p50 / p99 (ms) | p99 by seed | First token p50 / p90 (s), of 115 | Flex tokens/s |
+| --- | --- | --- | --- | --- |
+| No flex work | 191 / 266 | 301, 248, 266, 240 | 2.29 / 6.44 | |
+| Flex stays on its lane | 191 / 268 | 309, 235, 266, 238 | 2.68 / 6.98 | 74 |
+| **Flex leaves** | 191 / 268 | 309, 237, 266, 237 | 2.49 / 6.72 | 75 |

@@ -24,7 +24,7 @@ def test_stream_joins_no_slow_lane_to_save_boards_that_the_lane_would_release(ex
     pricings = np.array([(1, 0, 1, 0, 1, 1000, BOARD_PRICE, 1)], PRICING_DTYPE)
     delays = (np.arange(LINK_COUNT) < LINK_COUNT // 2).astype(float)
     lanes, streams = (
-        np.array([(10, 1, 50, index, True, 0)], LANE_DTYPE) for index in (LANE_BASE_INDEX, ANY_BASE_INDEX)
+        np.array([(10, 1, 50, index, True, 0, 1)], LANE_DTYPE) for index in (LANE_BASE_INDEX, ANY_BASE_INDEX)
     )
     link_ends_s, column_costs = np.full(LINK_COUNT, 1000.0), np.zeros(LINK_COUNT)
     _, _, base_index = find_slot(
@@ -37,7 +37,7 @@ def test_stream_joins_no_slow_lane_to_save_boards_that_the_lane_would_release(ex
 def test_stream_always_joins_the_only_lane_of_a_short_ring(link_count):
     """The costs of so few links are as large as two lane records, and would overwrite freed ones."""
     pricings = np.array([(1, 0, 1, 0, 1, 1000, BOARD_PRICE, 1)], PRICING_DTYPE)
-    lanes, streams = (np.array([(10, 1, 50, index, True, 0)], LANE_DTYPE) for index in (0, ANY_BASE_INDEX))
+    lanes, streams = (np.array([(10, 1, 50, index, True, 0, 1)], LANE_DTYPE) for index in (0, ANY_BASE_INDEX))
     zeros, link_ends_s = np.zeros(link_count), np.full(link_count, 1000.0)
     arguments = (pricings, np.ones((2, 2, 2)), zeros, link_ends_s, lanes, streams, np.ones(1, np.int64))
     ((cost, *slot),) = {find_slot(*arguments, zeros) for _ in range(100)}

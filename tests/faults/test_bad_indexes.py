@@ -31,10 +31,10 @@ MESSAGES = {
     "a delivered chunk beyond the block": BlockChunk("layer-0-attention", 1000, 1000, b""),
     "a host beyond the satellites": ReadinessQuery(0, 1, b"", [1, 1 << 20]),
     "a satellite as the station": ReadinessRequest(0, 1, b"", 1),
-    "a lane beyond the plan": LaneLoads([(1, 1, 0, 0, 0, 0, 0)]),
-    "a negative lane": LaneLoads([(-1, 1, 0, 0, 0, 0, 0)]),
-    "a negative load": LaneLoads([(0, -5, 0, 0, 0, 0, 0)]),
-    "a load beyond int64": LaneLoads([(0, 1 << 63, 0, 0, 0, 0, 0)]),
+    "a lane beyond the plan": LaneLoads([(1, 1, 0, 0, 0, 0, 0, 0)]),
+    "a negative lane": LaneLoads([(-1, 1, 0, 0, 0, 0, 0, 0)]),
+    "a negative load": LaneLoads([(0, -5, 0, 0, 0, 0, 0, 0)]),
+    "a load beyond int64": LaneLoads([(0, 1 << 63, 0, 0, 0, 0, 0, 0)]),
 }
 
 

@@ -31,7 +31,7 @@ def test_long_prompt_takes_a_slower_idle_lane_only_in_an_idle_fleet(
     _, chooser = start_chooser(tiny_model, 3)
     chooser.outlook.route_delay[:] = 0
     chooser.outlook.token_time[1] = 1.04 * chooser.outlook.token_time[0]
-    chooser.loads.set_load(1, (0, 1, 0, 0, 0, 0, 0))
-    chooser.loads.set_load(2, (2, other_stream_count, 0, 0, 0, 0, 0))
+    chooser.loads.set_load(1, (0, 1, 0, 0, 0, 0, 0, 0))
+    chooser.loads.set_load(2, (2, other_stream_count, 0, 0, 0, 0, 0, 0))
     chooser.mark_failed(2)
     assert chooser.choose_lane(Demand(token_count, token_count + 100, None)) == LaneChoice(lane, False)

@@ -181,10 +181,10 @@ class LaneLoads(Message):
     """What one station has put on each lane.
 
     Each item is (lane, streams, prefill-only streams, prefill positions, reserved rows, prefill positions
-    without the flex tier, those of the priority tier).
+    without the flex tier, those of the priority tier, streams of the flex tier).
     """
 
-    loads: list[tuple[int, int, int, int, int, int, int]]
+    loads: list[tuple[int, int, int, int, int, int, int, int]]
     prefill_scopes: tuple[str, ...] = ()
     """The scopes to which the prefill positions belong."""
 

@@ -15,7 +15,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.prefix_messages import StreamLocation
 from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
-from orbitmesh.protocol.tiers import DEFAULT_TIER, PRIORITY_TIER
+from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER
 from orbitmesh.satellite.kv.run_lease import LEASE_RENEWAL_S
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
@@ -200,6 +200,7 @@ class LaneGeneration(GenerationBase):
         plan = plans[run.plan.lane]
         has_new_members = plan.stages != run.plan.stages
         is_urgent = has_new_members or plan.lane in self._services.directory.draining_lanes
+        is_urgent |= self.request.tier == FLEX_TIER  # It moves only to make way for another stream.
         if now - self._migration_time < (RETRY_INTERVAL_S if is_urgent else MIGRATION_INTERVAL_S):
             return False
         lane = self._services.chooser.find_better_lane(plan.lane, self._get_demand(), moving_share)
@@ -465,6 +466,7 @@ class LaneGeneration(GenerationBase):
             self.reserved_row_count,
             default_count,
             priority_count,
+            stream_counts[0] * (self.request.tier == FLEX_TIER),
         )
         self._services.chooser.loads.set_load(run.credit.run_id, load, self.request.scope)
 

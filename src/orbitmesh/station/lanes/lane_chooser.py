@@ -13,6 +13,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.kv_messages import count_reserved_rows
 from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER, is_prefill_urgent
 from orbitmesh.station.lanes.lane_loads import (
+    FLEX_STREAMS,
     POSITION_COLUMN_BY_TIER,
     PREFILL_ONLY_STREAMS,
     PREFILL_POSITIONS,
@@ -263,7 +264,9 @@ class LaneChooser:
         if lane in self._draining_lanes:
             return best_lane if np.isfinite(costs[best_lane]) else None
         if demand.tier == FLEX_TIER:
-            return None
+            is_target = np.isfinite(costs) & self._find_flex_room()
+            is_displaced = self._count_other_streams()[lane] and is_target.any()
+            return self._choose_flex_lane(is_target) if is_displaced else None
         gain = 1 - costs[best_lane] / self._get_decode_costs(demand, 0, NEAR_SAMPLE_COUNT)[lane]
         min_gain = max(
             MIGRATION_GAIN + MIGRATION_GAIN_PER_MOVING_SHARE * moving_share,
@@ -272,11 +275,23 @@ class LaneChooser:
         return best_lane if gain > min_gain else None
 
     def _choose_flex_lane(self, is_usable: NDArray[np.bool_]) -> int:
-        """Return the slowest lane with a free slot and no prefill, because other streams choose it last."""
+        """Return the slowest lane with a free slot, no other tier and no prefill. Others choose it last."""
         loads = self.loads.total
         is_full = loads[:, STREAMS] + 1 > self._get_stream_limits()
-        keys = (-self.outlook.token_time.max(axis=1), loads[:, PREFILL_POSITIONS] > 0, is_full, ~is_usable)
+        is_shared, has_prefill = self._count_other_streams() > 0, loads[:, PREFILL_POSITIONS] > 0
+        keys = (-self.outlook.token_time.max(axis=1), has_prefill, is_shared, is_full, ~is_usable)
         return int(np.lexsort(keys)[0])
+
+    def _count_other_streams(self) -> NDArray[np.int64]:
+        """Return each lane's streams that are not of the flex tier, also those that only prefill there."""
+        loads = self.loads.total
+        return loads[:, STREAMS] + loads[:, PREFILL_ONLY_STREAMS] - loads[:, FLEX_STREAMS]
+
+    def _find_flex_room(self) -> NDArray[np.bool_]:
+        """Return whether each lane has a free slot, and no stream of another tier."""
+        has_room: NDArray[np.bool_] = self.loads.total[:, STREAMS] + 1 <= self._get_stream_limits()
+        has_room &= self._count_other_streams() == 0
+        return has_room
 
     def _get_hop_counts(self, demand: Demand) -> Costs:
         if demand.location is None:
@@ -330,6 +345,8 @@ class LaneChooser:
         duration_s += demand.remaining_count * self.outlook.token_time[:, 0].min()
         sample_count = min(self.outlook.count_samples(duration_s), max_sample_count)
         stream_counts = (self.loads.total[:, STREAMS] + added_count)[:, None]
+        if demand.tier != FLEX_TIER and self._find_flex_room().sum() > 1:
+            stream_counts -= self.loads.total[:, [FLEX_STREAMS]]  # Those leave a lane that another tier uses.
         token_time, bottleneck = (
             self.outlook.token_time[:, :sample_count],
             self.outlook.bottleneck[:, :sample_count],

@@ -11,10 +11,12 @@ from orbitmesh.routing.network import Network
 STREAMS, PREFILL_ONLY_STREAMS, PREFILL_POSITIONS, RESERVED_ROWS = range(4)
 POSITION_COLUMN_BY_TIER = {FLEX_TIER: PREFILL_POSITIONS, DEFAULT_TIER: 4, PRIORITY_TIER: 5}
 """The column with the prefill positions of that tier and the higher ones."""
-COLUMN_COUNT = 6
-Load = tuple[int, int, int, int, int, int, int]
+FLEX_STREAMS = 6
+"""They also count in STREAMS."""
+COLUMN_COUNT = 7
+Load = tuple[int, int, int, int, int, int, int, int]
 """(lane, streams, streams that will decode on another lane, prefill positions, reserved rows, prefill
-positions without the flex tier, those of the priority tier)."""
+positions without the flex tier, those of the priority tier, streams of the flex tier)."""
 
 BROADCAST_DELAY_S = 0.02
 HEARTBEAT_INTERVAL_S = 1.0

@@ -61,7 +61,8 @@ class Backlog:
         return max(PROMPTS_PER_PIPELINE * self.speed, MIN_PROMPT_LIMIT)
 
     def get_duration(self) -> float:
-        return sum(prompt.work_s for prompt in self.prompts) / self.speed
+        """Return the time for the prompts above the flex tier. No lane gives up a board for the others."""
+        return sum(prompt.work_s for prompt in self.prompts if prompt.tier < FLEX_TIER) / self.speed
 
     def add_prompt(self, item: StreamRequirements) -> "Backlog":
         """Return the backlog with a prompt that has no pipeline yet."""

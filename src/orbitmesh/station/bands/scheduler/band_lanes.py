@@ -13,6 +13,7 @@ from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands.scheduler import lane_search
 from orbitmesh.station.bands.scheduler.cached_rows import COPY_WAIT_COST_PER_S, HIDDEN_COPY_S
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
+from orbitmesh.station.bands.scheduler.flex_costs import get_tier_costs, get_weight
 from orbitmesh.station.bands.scheduler.lane_search import ANY_BASE_INDEX, LANE_DTYPE, Records
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledLane, ScheduledStream
@@ -58,9 +59,13 @@ class BandLanes:
         if len({other for lane in self.lanes for other in lane.streams} - {stream}) >= self._stream_limit:
             return np.inf, 0, ANY_BASE_INDEX
         context, remaining_s = stream.describe_load(self._pricings["reference_s"][0])
-        streams = np.array([(context, 1, remaining_s, ANY_BASE_INDEX, False, 0.0)], LANE_DTYPE)
+        streams = np.array(
+            [(context, 1, remaining_s, ANY_BASE_INDEX, False, 0.0, get_weight(stream))], LANE_DTYPE
+        )
         ring_count = len(self._members)
         slot_counts = [0 if stream in lane.streams else ring_count - len(lane.streams) for lane in self.lanes]
+        delays = np.minimum(self._view.get_planning_delays(self.index), self._model.delays[-1])
+        column_costs = column_costs + get_tier_costs(stream, self.lanes, self._model.delays[-1] - delays)
         if _is_slot_due(stream):
             column_costs = column_costs + BLOCKED_SLOT_COST * self._find_blocked_base_indexes(slot_counts)
         if stream.lane and stream.lane.has_detour:
@@ -188,7 +193,8 @@ class BandLanes:
             )
             load = (max(contexts), len(lane.streams), max(remaining_times))
             copy_cost = COPY_WAIT_COST_PER_S * lane.get_copy_time()
-            rows.append((*load, lane.base_index, bool(lane.list_decoding_streams()), copy_cost))
+            weight = sum(map(get_weight, lane.streams))
+            rows.append((*load, lane.base_index, bool(lane.list_decoding_streams()), copy_cost, weight))
         return np.array(rows, LANE_DTYPE)
 
     def _find_rows(self, lane: ScheduledLane) -> np.ndarray:
@@ -292,7 +298,7 @@ def get_stream_limit(model: GroupModel) -> int:
 
 def compile_searches(model: GroupModel) -> None:
     """Run each search once, so that a station that becomes the scheduler does not wait for the compiler."""
-    pricings, lanes = np.ones(1, lane_search.PRICING_DTYPE), np.array([(1, 1, 1, 0, True, 0)], LANE_DTYPE)
+    pricings, lanes = np.ones(1, lane_search.PRICING_DTYPE), np.array([(1, 1, 1, 0, True, 0, 1)], LANE_DTYPE)
     arguments = (pricings, model.layer_times, np.ones(1), np.ones(1), lanes)
     lane_search.choose_base_indexes(*arguments)
     lane_search.find_slot(*arguments, lanes, np.ones(1, np.int64), np.ones(1))

@@ -36,6 +36,7 @@ LANE_DTYPE: Final = np.dtype(
         ("base_index", np.int64),
         ("is_decoding", np.bool_),
         ("copy_cost", np.float64),  # Added to CHANGE_COST if a first token would wait for a new holder.
+        ("weight", np.float64),  # The sum of its streams' weights, by which their costs are multiplied.
     ]
 )
 ANY_BASE_INDEX: Final = -1
@@ -112,14 +113,14 @@ def _price_base_indexes(
         if start != lane.base_index and link_ends_s[start] == LOST_COLUMN_END_S:
             continue  # Later lanes would otherwise push this one across a lost plane, column by column.
         layer_s = predict_layer_time(pricing, layer_times, 2, delays[start], lane.context)
-        pair_cost = lane.stream_count * _price_token(pricing, pricing.layer_count * layer_s)
+        pair_cost = lane.weight * _price_token(pricing, pricing.layer_count * layer_s)
         end_s = max(link_ends_s[start], 0.0)
-        extra_cost = lane.stream_count * POLE_COST * max(1 - end_s / lane.remaining_s, 0.0)
+        extra_cost = lane.weight * POLE_COST * max(1 - end_s / lane.remaining_s, 0.0)
         distance = 0 if lane.base_index == ANY_BASE_INDEX else abs(start - lane.base_index)
         cost = pair_cost + extra_cost + (CHANGE_COST + lane.copy_cost) * distance
         has_link_before, has_link_after = _find_adjacent_links(delays, start)
-        cost += DEAD_END_COST * lane.stream_count * (2 - has_link_before - has_link_after)
-        costs[start, PAIR] = cost + NO_FALLBACK_COST * lane.stream_count
+        cost += DEAD_END_COST * lane.weight * (2 - has_link_before - has_link_after)
+        costs[start, PAIR] = cost + NO_FALLBACK_COST * lane.weight
         if has_link_before:
             costs[start, GUARDED_BEFORE] = cost
         if has_link_after:
@@ -127,7 +128,7 @@ def _price_base_indexes(
             layer_s = predict_layer_time(
                 pricing, layer_times, 3, max(delays[start], delays[start + 1]), lane.context
             )
-            gain = pair_cost - lane.stream_count * _price_token(pricing, pricing.layer_count * layer_s)
+            gain = pair_cost - lane.weight * _price_token(pricing, pricing.layer_count * layer_s)
             # The base index may be either pair of the three.
             saved_cost = CHANGE_COST + lane.copy_cost if start < lane.base_index else 0.0
             if delays[start] < np.inf and pricing.mirror_count:
@@ -232,7 +233,7 @@ def find_slot(
             loads[0].base_index = loads[1].base_index = base_index
             loads[1].context = max(lanes[index].context, stream.context)
             loads[1].remaining_s = max(lanes[index].remaining_s, stream.remaining_s)
-            loads[1].stream_count = lanes[index].stream_count + stream.stream_count
+            loads[1].weight = lanes[index].weight + stream.weight
             costs = _price_base_indexes(pricing, layer_times, delays, link_ends_s, loads[0])
             alone_cost = _find_best_option(costs, left, right)[0] - (left + right).min()
             costs = _price_base_indexes(pricing, layer_times, delays, link_ends_s, loads[1])
@@ -287,7 +288,7 @@ def _list_options(
         for ring in range(ring_count):
             sender, receiver = options[option, ring - 1], options[option, ring]
             total_s += max(sender[0] - receiver[0], receiver[1] - sender[1], 0) * pricing.first_delay_s
-        cost = lane.stream_count * _price_token(pricing, max(total_s, lane.stream_count * longest_s))
+        cost = lane.weight * _price_token(pricing, max(total_s, lane.stream_count * longest_s))
         costs[option] += cost if lane.is_decoding else cost / (1 + 2 * cost / YIELD_COST)
     order = np.argsort(costs)[:MAX_OPTION_COUNT]
     return options[order], costs[order]
