@@ -61,7 +61,9 @@ Measured on real processes with `benchmarks.station_load`, mock satellites and e
 | All stations of `lumara-4x` | 0b719b8 | 2,497 to 2,743 | 0.46 to 0.48 | 0.38 to 0.42 | 0.29 | 529 to 531 |
 | Its ramp | 0b719b8 | 140 to 2,403 | 0.45 to 0.51 | Up to 0.52 | Up to 0.41 | 523 to 633 |
 
-- **The main process of the busiest station is at the limit, and exceeded it in one window of seven.** It was not profiled at that load. Passing a wake-up's tokens to each worker in one datagram is the next lead.
+- **The main process of the busiest station is at the limit, and exceeded it in one window of seven.** One profile had `lumara-4x`, 1,300 tokens/s, the embedded store and a third of real time, on overloaded cores.
+  15 s after the ramp, the streams that it had taken before its workers started were still about a third of its CPU, and sending datagrams 14%.
+  That run handled three tokens per wake-up, so it understates the wake-ups, and nothing was changed on its basis. A least interval between wake-ups, with one datagram per worker, is the next lead.
 - In a ramp, the newest worker takes every new stream until it has caught up, which probably explains its peaks.
 - The station as a whole takes 2.3 cores instead of 1.0. A saturated process handles many events per wake-up, and these do not.
 - In the `lumara-10x` rows, the schedulers have only this station's 690 streams, and 38 stations send no broadcasts.

@@ -63,7 +63,7 @@ Shards would keep this cost per token.
 | --- | --- |
 | grpcio | Not measured. Its BoringSSL has refused Ed25519 certificates (gRPC issue 24252), which launched members use, and it runs threads in a process that forks |
 | **grpclib, with protobuf** | It runs on the event loop and uses the `ssl` module. Its import takes 46 ms and 5 MB (measured), and happens at the first call, so no satellite has it |
-| An HTTP/2 client of our own | Not built. It would need flow control and header compression, and save at most the parsing |
+| An HTTP/2 client of our own | [Built later, and removed](#an-http2-client-of-our-own-f1082375-removed-in-a255b77a) |
 
 `messages.py` lists the fields that are used, and builds the classes at import. Generated code would need `protoc`, and would pin a release of protobuf.
 The numbers were checked against the descriptors in the 3.4.23 binary, and those of ranges and transactions against a later `rpc.proto`. No 3.5 or 3.6 was run.
@@ -124,8 +124,60 @@ because its own history is first compacted at 120 s. So no run at the full rate 
 
 1. **The compaction of etcd's index** takes its lock for each key, in all members at once, for about 3 s (measured in the saturated run). That is 5% of the time, so the p99 cannot be met. A longer interval adds keys in proportion.
    Most keys are tokens, live or deleted. One value per stream for its last 16 tokens would create a sixteenth of them, and need fewer comparisons. It changes the stored format, and was not built.
-2. **The groups grow late.** The stream count reaches the stations 12 to 30 s after the benchmark's ramp of 10 s has ended. An interval that also follows the age of the oldest open request would act at once.
+2. **The groups grow late.** The stream count reaches the stations 12 to 30 s after the benchmark's ramp of 10 s has ended. [The claims now supply it](#groups).
 3. **The witness's status call** doubles the calls. A reply has no log index, and a revision gives only a lower bound of it. A nonce in the revision key, which a start looks for in the log, could replace the index.
+
+## Less work per request, with the same stored format
+
+These runs had a few overloaded cores, on which a save's p50 was 30 to 1,200 ms. So they show CPU time and memory, and no latency.
+
+| One member at 1,000 tokens/s (measured, one profile) | CPU | Allocated bytes |
+| --- | --- | --- |
+| Applying the entries | 29% | 62% |
+| Garbage collection, in its own workers | 11% | |
+| The status call's handler, without its HTTP/2 and TLS | 4% | 13% |
+| The copies of the buffer, within the first and third rows | 4% | 47% |
+
+The rest is spread over Raft, TLS, HTTP/2 and the scheduler. A request allocates about 175 kB in each member, and a collection with 1.6 million keys takes about 1.2 s of CPU (measured).
+
+| Option | Outcome |
+| --- | --- |
+| **`GOGC=300`** (4cfb8430) | 9% less CPU, for twice the heap: 200 MB instead of 100. The gain is near the noise, and two of the eight pairs below were worse |
+| `GOGC=400` | 8 or 9 collections in a run instead of 32 or 33, and 2.3 times the heap (two runs each) |
+| `GOMAXPROCS=3` beside it | 0.48 to 0.53 ms per token, against 0.45 and 0.51. Overloaded cores hide the spinning threads that it would save |
+| A sleep interval between compaction batches | etcd 3.4.23 has no such option |
+| `--experimental-compaction-batch-limit`, or more frequent compactions | Not run. The limit applies only to the database. Every compaction scans the whole index, which took 5.8 s in one run, so more of them add delays |
+| Compacting to a revision of 20 s ago instead of 60 | Not built. The scan would have about 11% fewer keys (calculated), and a backup could stall for only 20 s |
+| A status call for only some requests | Rejected. The witness's log index would then be a lower bound, so a start could accept logs that lack the last confirmed writes |
+
+| CPU of three members per request of 4 tokens, in ms (measured in pairs) | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `GOGC=100` | 2.10 | 2.87 | 2.62 | 2.88 | 2.50 | 2.96 | 3.30 | 2.54 | 2.72 |
+| `GOGC=300` | 2.44 | 2.38 | 2.41 | 2.35 | 3.11 | 2.26 | 2.74 | 2.20 | 2.49 |
+
+### An HTTP/2 client of our own (f1082375, removed in a255b77a)
+
+grpclib, h2 and their tasks took about 45% of a station's CPU in this benchmark. A client of 270 lines sent each call in one write, and passed the tests of the channel and of etcd's faults, and new ones against h2 as the server.
+
+| Measured alternately, per request with its status call | The station, ms | Three members, ms |
+| --- | --- | --- |
+| grpclib | 2.92, 2.65, 2.67 | 3.77, 3.83, 4.17 |
+| Our own | 1.61, 1.37, 1.57 | 3.60, 3.03, 3.57 |
+
+Wrong guess, earlier: that it would save only the parsing. The lead removed it all the same, because the project leaves what is not particular to it, such as a protocol, to maintained libraries.
+
+### Level memory
+
+Method: a retention of 120 s instead of an hour, so that 25 minutes hold 12 periods, with the usual compaction every 60 s. One run on real processes at f1082375:
+`store_load --stations 3 --token-rate 1200 --retention-s 120 --duration-s 1500`. No stream failed, and all 1,699,981 tokens were billed once.
+
+| Minutes | A member's largest heap, MB | Data, MB |
+| --- | --- | --- |
+| 1 to 5 | 399, rising to 982 | 39, rising to 116 |
+| 6 to 15 | 797 to 1,077 | 124 to 138 |
+| 16 to 25 | 817 to 1,008 | 125 to 133 |
+
+That is a fifth of the full rate, and 8% of an hour's tokens at that rate. No run has lasted an hour.
 
 ## One value per block
 
@@ -154,7 +206,12 @@ The interval is 2 ms times the square of the load, up to 25 ms. A load of 1 is 2
 | --- | --- |
 | The station's own rate alone | 41 of the 48 stations are below the main job's busiest one, and would send 2,500 requests/s |
 | The store's latency | Grows the groups only once the store queues, and would add a busy host's jitter to the main job's gaps |
-| **Also the streams in the last settlement,** which each station reads with the totals | No further request or message. It lags by up to 20 s |
+| Also the streams in the last settlement, which each station read with the totals | No further message, but it lagged by 12 to 30 s (measured) |
+| **Also the decoding streams in the claims,** which every station already receives (0d9acf88) | It lags by about 1 s, and needs no key. The unused `usage/v1/settler/load` stays in a store that has it |
+
+With that commit, the benchmark's stations broadcast their claims. They also got the threshold of 50 transactions/s and the paced garbage collections that those of `lumara-10x` have, so its later figures include those corrections.
+
+The change shifted the draws of a fault test, which then found a wrong error: a read that the store never answered got `overloaded` if another read of its key had an answer. Only a read that was queued gets that now (706540f6).
 
 ## One settler
 
