@@ -311,8 +311,8 @@ and over the whole run it had a p99 of 661 ms and a p99.9 of 825. So the table h
 
 ## What remains
 
-- At the end of that stall, both streams of one lane lost their passes after a slide, and restarted with gaps of 3 s. A run of the earlier code had one such restart in a stall too. The cause is not established.
-  Pausing random satellites for 0.03 to 0.45 s around 26 snapshots caused no restart in the simulator. One suspect: a pass whose partner declines it, and which has no fallback, keeps its board through seven timeouts, or 3.8 s.
+- At the end of that stall, both streams of one lane lost their passes after a slide, and restarted with gaps of 3 s. A run of the earlier code had one such restart in a stall too. Pausing random satellites for 0.03 to 0.45 s around 26 snapshots caused no restart in the simulator.
+  I suspected a declined pass without a fallback. The probable cause was [a late copy of a handoff](bugs/late-handoff-deadlock.md), which is fixed.
 - Three of 336 second tokens took 660 to 730 ms. In each, the first token arrived within 30 ms of the members' last rows.
 - A copy over a pair's link adds about 20 ms to a token. Probably a second bulk frame starts just before the next step reserves the link. Allowing one frame per step might gain 2 ms of p99, and would slow the copies.
 

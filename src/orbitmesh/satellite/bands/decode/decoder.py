@@ -217,6 +217,11 @@ class Decoder:
         if run is not None and run.handoff is not None:
             if get_precedence(handoff, self._head_step) <= get_precedence(run.handoff, self._head_step):
                 return
+            if run.current is not None and run.current.has_passed(handoff):
+                # The other members may have had this route from the start, and lack its early shares by now.
+                if run.current.step < min(run.current.end_step, self._head_step):
+                    self._repair.regroup_pass(run, route)
+                return
             self._queue.drop_pass(run)
         ring = next((index for index, group in enumerate(route.lane.groups) if self._node_id in group), None)
         if run is not None:

@@ -12,6 +12,7 @@ from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.bands.decode import step as step_kernel
 from orbitmesh.satellite.bands.decode.pass_memory import PassMemory, get_share_authors, get_share_key
+from orbitmesh.satellite.bands.decode.routes import is_same_plan
 from orbitmesh.satellite.bands.decode.share_exchange import ShareExchange
 from orbitmesh.satellite.kv.kv_cache import StreamRows
 
@@ -74,6 +75,20 @@ class GroupPass:
 
     def awaits_shares(self) -> bool:
         return self.memory.is_step_started and self.memory.wake_time == inf
+
+    def has_passed(self, handoff: GroupHandoff) -> bool:
+        """Return whether handoff is this pass on the same group and plan, from an earlier layer.
+
+        The last layer counts as the present one until the pass ends, because a member may have to repeat it.
+        """
+        step = min(self.step, self.end_step - 1, self._head_step - 1)
+        return (
+            handoff.position == self.position
+            and steps.get_step_layer(max(handoff.step, 1)) < steps.get_step_layer(step)
+            and self.group in handoff.route.lane.groups
+            and is_same_plan(handoff.route, self.handoff.route)
+            and not self.handoff.is_trailing
+        )
 
     def get_restart_point(self) -> tuple[int, bytes, list[TraceEntry] | None]:
         """Return the step, the state and the trace with which another group can continue this pass."""
