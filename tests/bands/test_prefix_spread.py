@@ -58,6 +58,19 @@ def test_streams_of_a_spread_prefix_copy_only_their_own_rows(cluster, tiny_model
     assert {item.anchor for item in requirements if item.placement is None} == {-1}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a public prefix is spread")
+def test_streams_of_a_private_prefix_in_constant_use_copy_only_their_own_rows(cluster):
+    """See journal/bugs/unspread-prefix-overloads-bands.md."""
+    prompts = [(*create_token_ids(ROW_COUNT), *create_token_ids(8, index + 1)) for index in range(12)]
+    for prompt in prompts[:6]:
+        open_stream(cluster, prompt, 1).wait_for_end()
+        cluster.run_for(REFRESH_INTERVAL_S / 3)
+    copied_count = count_copied_rows(cluster)
+    for stream in [open_stream(cluster, prompt, 3, index % 3) for index, prompt in enumerate(prompts[6:])]:
+        stream.wait_for_end()
+    assert count_copied_rows(cluster) - copied_count < ROW_COUNT * cluster.context.model.shape.layer_count
+
+
 def test_refresh_copies_the_prefix_only_to_a_satellite_that_lacks_it(cluster, prefix):
     members = list_members(cluster)
     absent = members[len(members) // 2]

@@ -6,14 +6,19 @@ import pytest
 from msgspec.structs import replace
 
 from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
-from orbitmesh.protocol.kv_messages import MIN_TREE_ROW_COUNT, RowsReply, RowsRequest
+from orbitmesh.protocol.kv_messages import (
+    MIN_SHARED_TREE_ROW_COUNT,
+    MIN_TREE_ROW_COUNT,
+    RowsReply,
+    RowsRequest,
+)
 from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, StreamRequirements
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands.kv.lane_holders import LaneHolders
 from orbitmesh.station.bands.scheduler import lane_allocator
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget, count_member_layers
 from tests.support.kv_pages import get_cache
-from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import start_mesh
 
 PREFIX = create_token_ids(400)
@@ -75,6 +80,20 @@ def test_no_satellite_receives_a_prefix_twice(tiny_model, monkeypatch):
     ring_row_count = count_member_layers(cluster.initial_plan[0]) * len(prefix)
     assert max(received_counts.values()) < 2 * ring_row_count
     assert max(sent_counts[source] for source in sources) < 5 * ring_row_count, "one copy for each link"
+
+
+@pytest.mark.parametrize("is_next_turn", [False, True])
+def test_only_a_shared_prefix_of_medium_length_is_copied_in_a_tree(tiny_model, monkeypatch, is_next_turn):
+    cluster, prefix = start_bands(tiny_model), create_token_ids(MIN_SHARED_TREE_ROW_COUNT)
+    first = cache_prefix(cluster, prefix)
+    if is_next_turn:
+        prefix = (*prefix, *create_token_ids(9, 100), *(token.token_id for token in first.tokens))
+    requests = record_messages(monkeypatch, RowsRequest)
+    stream = open_user(cluster, 0, prefix)
+    stream.check_reply()
+    assert stream.cached_count >= MIN_SHARED_TREE_ROW_COUNT
+    assert any(item.copied_layers for item in requests) != is_next_turn
+    assert any(item.is_multipath for item in requests) != is_next_turn
 
 
 def test_mirror_that_leaves_the_placement_finishes_its_copy_of_a_prefix(tiny_model, monkeypatch):

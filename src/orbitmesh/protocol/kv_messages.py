@@ -12,6 +12,8 @@ MAX_PRIORITY_ROW_COUNT = 4
 RESERVED_REPLY_ROW_COUNT = 512
 MIN_TREE_ROW_COUNT = 768
 """The satellites that copy another stream's prefix of this length form a tree by themselves (RowPeers)."""
+MIN_SHARED_TREE_ROW_COUNT = 256
+"""The same for a prefix that many prompts may copy at once. A shorter one fits an owner's window."""
 
 
 def count_reserved_rows(context_length: int, row_capacity: int) -> int:
@@ -31,6 +33,12 @@ class RowSource(msgspec.Struct, array_like=True):
     """The time in which the rows that are not computed yet are expected."""
     may_wait: bool = False
     """Whether a holder that is itself copying or computing these rows replies once it has them."""
+    is_shared: bool = False
+    """Whether the stream has continued these rows with other tokens, as after a system prompt."""
+
+    @property
+    def is_tree_length(self) -> bool:
+        return self.row_count >= (MIN_SHARED_TREE_ROW_COUNT if self.is_shared else MIN_TREE_ROW_COUNT)
 
     @property
     def awaits_prefill(self) -> bool:
@@ -43,14 +51,14 @@ class RowSource(msgspec.Struct, array_like=True):
         for layer in layers:
             keys = self.holders[layer]
             holders[layer] = (*keys[1::-1], *keys[2:]) if layer % 2 else keys
-        return RowSource(self.stream_id, self.row_count, holders)
+        return RowSource(self.stream_id, self.row_count, holders, is_shared=self.is_shared)
 
     def exclude_holders(self, satellites: Container[int]) -> "RowSource":
         """Return this source without satellites. A layer may then have no holder."""
         holders = {
             layer: tuple(key for key in keys if key not in satellites) for layer, keys in self.holders.items()
         }
-        return RowSource(self.stream_id, self.row_count, holders)
+        return RowSource(self.stream_id, self.row_count, holders, is_shared=self.is_shared)
 
 
 class Mirror(LazyMessage):
@@ -102,6 +110,8 @@ class RowsRequest(LazyMessage):
     prefix: PrefixName | None = None
     copied_layers: tuple[int, ...] = ()
     """In the first request of a long copy of prefix, all its layers. The holder may then send RowPeers."""
+    is_multipath: bool = False
+    """Whether the replies go around congested links. The copies of a tree all start at a few satellites."""
 
 
 class RowsReply(Message):

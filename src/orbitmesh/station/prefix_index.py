@@ -45,6 +45,8 @@ LocationFilter = Callable[[StreamLocation], bool]
 class PrefixMatch(NamedTuple):
     location: StreamLocation
     row_count: int
+    is_shared: bool = False
+    """See RowSource. A next turn instead continues all rows of its stream."""
 
 
 class _Entry(msgspec.Struct, frozen=True, gc=False):
@@ -176,8 +178,12 @@ class PrefixIndex:
             return next(filter(is_usable, locations), None)
 
         matches = self._list_matches(request, token_ids, lambda digest: find_location(digest) is not None)
-        location = find_location(matches[-1][1]) if matches else None
-        return PrefixMatch(location, matches[-1][0]) if location else None
+        if not matches or (location := find_location(matches[-1][1])) is None:
+            return None
+        row_count, digest = matches[-1]
+        return PrefixMatch(
+            location, row_count, digest != self._entries[location.stream_id].prefixes.digests[-1]
+        )
 
     def is_renewal_due(self, stream_id: str) -> bool:
         """Return whether a running stream must call announce_prefixes again, before its entry expires."""

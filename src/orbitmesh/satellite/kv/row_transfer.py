@@ -17,7 +17,6 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.protocol.kv_messages import (
     MAX_PRIORITY_ROW_COUNT,
-    MIN_TREE_ROW_COUNT,
     PrefixName,
     RowPeers,
     RowRange,
@@ -193,16 +192,13 @@ class RowTransfers:
             return
         senders = (*request.earlier_senders, sender)
         requester = senders[0]
-        # The copies of a long prefix start at once from a few satellites, and first tokens wait for them.
-        prefix = request.prefix
-        is_multipath = prefix is not None and (prefix.page_index + 1) * PAGE_ROW_COUNT >= MIN_TREE_ROW_COUNT
         refused_ids: list[int] = []
         forwarded_ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
         for part in request.ranges:
             if stream is None or stream.get_chain_digest(part.digest_row_count) != part.chain_digest:
                 refused_ids.append(part.request_id)
             elif self._has_longer_backup(request.stream_id, stream, part):
-                self._send_rows(requester, get_backup_id(request.stream_id), part, is_multipath)
+                self._send_rows(requester, get_backup_id(request.stream_id), part, request.is_multipath)
             elif (owner := self._find_awaited_owner(request, stream, part)) is not None:
                 if owner == self.environment.node_id:
                     single = structs.replace(request, ranges=[part])
@@ -217,10 +213,10 @@ class RowTransfers:
                 part.digest_row_count <= stream.layers[part.layer].row_count
                 or (request.may_wait and self._is_copying(stream))
             ):
-                send_rows = partial(self._send_rows, requester, request.stream_id, part, is_multipath)
+                send_rows = partial(self._send_rows, requester, request.stream_id, part, request.is_multipath)
                 stream.layers[part.layer].wait_for_rows(part.end_row, send_rows)
             elif stream.layers[part.layer].row_count > part.first_row:
-                self._send_rows(requester, request.stream_id, part, is_multipath)
+                self._send_rows(requester, request.stream_id, part, request.is_multipath)
             else:
                 refused_ids.append(part.request_id)
         if refused_ids:
@@ -302,9 +298,7 @@ class RowCopy:
         """Set if the rows are another stream's."""
         self._peer = -1
         """A satellite that is making the same copy, and is asked before the source's holders."""
-        self._is_in_tree = (
-            prefix is not None and source.row_count >= MIN_TREE_ROW_COUNT and len(chunks) > WINDOW_SIZE
-        )
+        self._is_in_tree = prefix is not None and source.is_tree_length and len(chunks) > WINDOW_SIZE
         """Whether other copies of the prefix may wait for this one."""
         self._is_announced = not self._is_in_tree
         """Until the first reply, a long copy of a prefix requests one chunk, as it may get a peer."""
@@ -550,6 +544,13 @@ class RowCopy:
         for holder, parts in ranges.items():
             may_wait, awaits_prefill = source.may_wait or holder == self._peer, source.awaits_prefill
             request = RowsRequest(
-                source.stream_id, parts, may_wait, awaits_prefill, (), self._prefix, copied_layers
+                source.stream_id,
+                parts,
+                may_wait,
+                awaits_prefill,
+                (),
+                self._prefix,
+                copied_layers,
+                self._is_in_tree,
             )
             self._transfers.network.send(holder, request)

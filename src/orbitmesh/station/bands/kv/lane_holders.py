@@ -7,7 +7,7 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
-from orbitmesh.protocol.kv_messages import MIN_TREE_ROW_COUNT, RowSource
+from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.kv.holder_set import Holder, HolderSet
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
@@ -168,7 +168,7 @@ class LaneHolders:
         self.run.release_holders(unused)
 
     def _is_tree_source(self, source: RowSource) -> bool:
-        return source.stream_id != self._stream_id and source.row_count >= MIN_TREE_ROW_COUNT
+        return source.stream_id != self._stream_id and source.is_tree_length
 
     def _may_release(self, satellite: int, now: float) -> bool:
         """A holder in a tree first finishes its copy, or the peers that pull from it would time out."""
@@ -217,7 +217,7 @@ class LaneHolders:
                     key for key, count in supplies.items() if count >= min_count and key not in self._lost
                 ]
                 sources[satellite] = outside
-                if peers and satellite not in local and (is_own or outside.row_count < MIN_TREE_ROW_COUNT):
+                if peers and satellite not in local and not self._is_tree_source(outside):
                     peer = min(peers, key=lambda key: abs(key - satellite))
                     holders = {layer: (peer, *(outside.holders[layer] if is_own else ())) for layer in layers}
                     sources[satellite] = RowSource(

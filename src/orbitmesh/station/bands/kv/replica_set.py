@@ -363,9 +363,11 @@ class KvReplicaSet:
         return not is_lost and location.stream_id not in self._failed_stream_ids
 
     def _offer_match(self, match: PrefixMatch | None) -> None:
-        match = PrefixMatch(self._locate_prefix(match.location), match.row_count) if match else None
-        if location := RowLocation.from_match(match, self._services.directory.lanes):
-            self.offer_source(location.get_source(range(self._services.context.model.shape.layer_count), 0))
+        match = match._replace(location=self._locate_prefix(match.location)) if match else None
+        if match and (location := RowLocation.from_match(match, self._services.directory.lanes)):
+            source = location.get_source(range(self._services.context.model.shape.layer_count), 0)
+            source.is_shared = match.is_shared
+            self.offer_source(source)
 
     def _awaits_replica(self) -> bool:
         if self._source is None or self._services.environment.now > self._replica_deadline:
