@@ -11,6 +11,7 @@ Each waited for the other until the station's timeout, with the boards, so the l
 With 24 layers, one of 6,300 did, without a failed link: one member of three waited at step 25, and the others at 41.
 
 **Fix.** A member that has passed the handoff's layer on the same group and plan takes the new route from its present layer, and tells the others. That costs about 10 ms.
+That was not enough for the middle member of three, whose neighbors can be a layer ahead. So a member does the same when a share of two steps ago is requested, which costs about 45 ms in all (simulated).
 
 **Test.** `test_late_handoffs.py` delays one copy on the model of 32 layers, and the stream ended with `generation_stalled` without the fix. The real runs logged no messages, so that this caused their restarts is inferred:
 it explains the time, the two streams, the missing link failures and the late host.

@@ -1,4 +1,4 @@
-"""One member gets a pass on a later route at once, and the other only in the middle of the stage."""
+"""One member gets a pass on a later route at once, and the second one only in the middle of the stage."""
 
 import pytest
 from msgspec.structs import replace
@@ -18,7 +18,7 @@ def test_stage_continues_from_its_present_layer(stand_in, monkeypatch, group_siz
     stream = open_stream(cluster, create_token_ids(10), 12)
     stream.wait_for_tokens(3)
     usual_s, group_sizes = stream.times[-1] - stream.times[-2], []
-    delays_s = {13 + index: share * usual_s for index, share in enumerate((0.03, 0.15, 0.3, 0.44, 0.47))}
+    delays_s = {13 + index: share * usual_s for index, share in enumerate((0.024, 0.15, 0.3, 0.44, 0.47))}
 
     def delay_later_route(network, destination, message):
         if not (isinstance(message, GroupHandoff) and message.step == LAST_RING_STEP):
@@ -27,7 +27,7 @@ def test_stage_continues_from_its_present_layer(stand_in, monkeypatch, group_siz
         if message.position not in delays_s or sender in group:
             return True
         later = replace(message, route=replace(message.route, attempt=message.route.attempt + 1))
-        if destination != group[0]:
+        if destination != group[1]:
             send(network, destination, later)
             return False
         group_sizes.append(len(group))

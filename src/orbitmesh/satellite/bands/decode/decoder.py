@@ -7,6 +7,8 @@ pass differ, a timeout makes them exchange it, and the copy with the higher prec
 from collections.abc import Callable
 from typing import Final
 
+from msgspec.structs import replace
+
 from orbitmesh.errors import NumericRangeError
 from orbitmesh.model import steps
 from orbitmesh.placement.plan import LanePlan
@@ -188,6 +190,8 @@ class Decoder:
             elif run.current:
                 # Members that rank two passes differently would wait for each other.
                 self._queue.enqueue_run(run, min(run.priority, handoff.priority))
+                if request.step < run.current.step - 1:  # The sender has started again.
+                    self._skip_finished_layers(run, replace(handoff, step=request.step))
             elif not has_share:
                 self._network.send(sender, PassDeclined(handoff.run_id, handoff.position))
         self._advance_passes()
@@ -217,10 +221,7 @@ class Decoder:
         if run is not None and run.handoff is not None:
             if get_precedence(handoff, self._head_step) <= get_precedence(run.handoff, self._head_step):
                 return
-            if run.current is not None and run.current.has_passed(handoff):
-                # The other members may have had this route from the start, and lack its early shares by now.
-                if run.current.step < min(run.current.end_step, self._head_step):
-                    self._repair.regroup_pass(run, route)
+            if self._skip_finished_layers(run, handoff):
                 return
             self._queue.drop_pass(run)
         ring = next((index for index, group in enumerate(route.lane.groups) if self._node_id in group), None)
@@ -238,6 +239,18 @@ class Decoder:
             for member in route.lane.groups[ring]:
                 if member != self._node_id:
                     self._network.send(member, PassDeclined(handoff.run_id, handoff.position))
+
+    def _skip_finished_layers(self, run: DecodeRun, handoff: GroupHandoff) -> bool:
+        """If the run's pass is beyond handoff, continue it on that route from its layer, and return True.
+
+        Members keep only their last shares, so one that returned to an earlier layer would wait for ever.
+        """
+        current = run.current
+        if current is None or not current.has_passed(handoff):
+            return False
+        if current.step < min(current.end_step, self._head_step):
+            self._repair.regroup_pass(run, handoff.route)
+        return True
 
     def _begin_pass(self, run: DecodeRun, plan: LanePlan, ring: int) -> bool:
         """Queue the run's handoff, and return False if this satellite cannot compute it."""
