@@ -367,3 +367,8 @@ A new planted defect, a further token in every reading, is reported. Nobody but 
 The new owner of a lost layer now [copies the rows that the lane has](bugs/303-long-runs.md#with-the-standing-pipelines). `test_lost_stop_of_a_whole_layer_only_makes_the_rows_of_finished_positions` then failed its *lower* limit
 on that owner's board time, and seven other tests of a layer's rebuild passed with less to rebuild. All eight now call `ignore_lane_rows`, which restores their former conditions. No limit, seed or assertion changed.
 Nobody but its author has read this change.
+
+## A repeat and a change of one instant
+
+Repeats of link reports are now [spread](late-shares.md#the-work-of-a-snapshot), so `test_repeated_report_does_not_replace_a_change_of_the_same_instant` no longer reached its race, and failed the assertion that it had.
+It now sets the spread to 0. No assertion changed. Nobody but its author has read this change.

@@ -11,6 +11,7 @@ from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
 from orbitmesh.protocol.timeouts import PROMISED_GAP_S
+from orbitmesh.satellite.bands import link_reporter
 from orbitmesh.satellite.kv.row_transfer import RowTransfers
 from orbitmesh.station.bands.kv import replica_set
 from orbitmesh.station.bands.scheduler import lane_allocator
@@ -82,7 +83,8 @@ def test_stream_keeps_a_blocked_seat_near_the_end_of_a_long_copy(tiny_model, mon
 
 
 def test_repeated_report_does_not_replace_a_change_of_the_same_instant(tiny_model, monkeypatch):
-    """A report is repeated every 5 s, which divides a snapshot."""
+    """Without its spread, a report is repeated every 5 s, which divides a snapshot."""
+    monkeypatch.setattr(link_reporter, "REPEAT_SPREAD", 0.0)
     cluster = start_mesh(tiny_model, None, *BANDS)
     messages = record_messages(monkeypatch, LinkReport)
     cut_links(cluster, [(18, 26)], 10)
