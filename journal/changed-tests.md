@@ -350,7 +350,9 @@ A fourth test failed after 857b60c, which seats no stream beyond the slots of th
 `test_every_prompt_has_a_valid_pipeline_while_lanes_take_all_spares_and_return_them` needs 31 streams on 28 such slots, so its last four now have that tier. Its counts and assertions are unchanged.
 
 The lead, who wrote none of them, then read these three changes and 7c51854, and accepts all but one without reserve. **The backlog's replacement is weaker in one respect:** no test now requires a refusal after a short calm.
-One attempt to restore that, with a tenth prompt, failed: the request was still admitted. It was not diagnosed or committed.
+One attempt to restore that, with a tenth prompt, failed: the request was still admitted. The tenth was itself refused, and so added no backlog.
+`test_prefill_backlog_refuses_a_prompt_after_a_short_calm` now requires the refusal again, with the former faults and times, and nine prompts of 1,600 tokens instead of 1,500.
+Like the former test, it fails with an average over 15 updates (run). Without the lateness it requires that the request is admitted. Nobody but its author has read it.
 
 ## Bands that can serve nothing
 

@@ -43,7 +43,7 @@ The satellites' CPU rose from 12 to 21 cores (per emulated second) for 4 s. Rela
 | One of eight launchers paused for 60 s | 3405bee, without the eighth and the last | 138 | **100 / 100%** | p99 8.2 s | **82%** until the kill | 6 to 151 ms |
 | Then killed and replaced | The same | 17 | 76.5 / 88.2% | Over 30 s, with 136 errors in the whole run | 54% | 50 to 220 ms |
 
-The seed of the second row is the one that we studied. The report gives the pause 48%, because its windows include the kill.
+The seed of the second row is the one that we studied. The report gives the pause 48%, because its windows included the kill. They now end at the next fault.
 
 **The kill misses every target.** Eight launchers with etcd took 13 of the 16 cores, and the hypervisor took up to 11 in some intervals. Relays on the edge dropped 1,000 packets a second for 15 s, so the interior was
 evidently not avoided. Two stations were dead and two more had no link, and a link report tries one station per second. The last change above followed from that, and has no run on real processes.
@@ -78,7 +78,8 @@ The earlier run of 2c71000's design with 98% was therefore luck. Prompts still w
 
 ## Left to do
 
-- Link reports that go to several stations after a timeout.
-- A resume whose replica is intact waits behind rebuilds in the recovery limit, and was refused for that on the saturated host.
+- After a timeout, a report of a silence now goes to three stations. It so passes three lost ones in 1 s instead of 3 (**calculated**), and has only a directed test.
+- A resume whose replica is intact waits behind rebuilds in the recovery limit, and was refused for that on the saturated host. Hosts that are on time need no change: with 8 planes, 70 sessions, and one of eight hosts
+  and the busiest station killed, the longest gap was 3.9 s with a limit of 4, and 3.4 s without any (**simulated**, one seed).
 - Pipelines still span the gap, and relayed packets stay 60% higher after the loss.
 - A stream has no replica during its prefill and its first copy.

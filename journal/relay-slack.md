@@ -51,7 +51,7 @@ One run switched the slack on and off every 3.1 s, because other work moves a wh
 
 I had predicted 12 to 14%. As [before](host-cost.md#one-wake-up-per-step), some cache misses of a saved wake-up move to the next.
 
-That run was saturated from 77 to 91 s, in both kinds of window, and four connections missed the 10 s promise. It began with a third more CPU for the same number of wake-ups,
+That run was saturated from 77 to 91 s, in both kinds of window, and four connections [missed the 10 s promise](bugs/saturated-host-misses-gap.md). It began with a third more CPU for the same number of wake-ups,
 which suggests a slower host. The cause was not established. The recovery also raised the copies of the first interval.
 
 ## Shorter paths of copies

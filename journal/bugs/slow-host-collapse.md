@@ -1,4 +1,4 @@
-# Open: a few starved hosts collapse a large fleet's output
+# Fixed in simulation: a few starved hosts collapse a large fleet's output
 
 **Found by** [the runs of `lumara-4x` on real machines](../scaling.md#lumara-4x-with-cells-on-real-machines), in two of three runs of 1,600 sessions. No token was wrong, and promises 1 to 4 held.
 
@@ -11,7 +11,7 @@ A host that loses its power costs a fifth of the output for 10 to 20 s, so a slo
 | Dropped packets per second there | 1, then 10,000 | 0, then 2,300 |
 | Relayed packets per second in the fleet | 0.6, then 1.5 million | 0.6, then 1.6 million |
 
-**Causes,** from the counters and the code. None was isolated by an experiment.
+**Causes,** from the counters and the code. None was isolated on those machines.
 
 - In both runs the worst host had a band over a pole. It has no links between planes, so a silent neighbor leaves a packet only a long detour, through another satellite of the same host.
   Retransmissions, searches of the whole shell and held packets all run in the interpreter, and keep that host late. Its neighbors reached 90% in run 1, with almost no steal.
@@ -19,6 +19,6 @@ A host that loses its power costs a fifth of the output for 10 to 20 s, so a slo
   Then came 200 failovers and 1,200 moves between cells in 10 s, and the rows that were copied doubled.
 - Congestion is the median lateness, which stayed near 1 ms. Nothing takes work or routes away from one late host.
 
-**Possible fixes.** A late satellite repairs routes only locally, and drops the rest. The scheduler treats a host that stays late as drained. A station whose streams all stall together restarts only a few.
+**Fix.** [A starved host counts as lost](../slow-hosts.md), a late node retransmits one frame per timeout, and a station restarts only a few streams at a time. That page isolates the causes in a simulation.
 
-**Test.** None: the simulator's relays cost no time. Pinning one of several launchers to too few cores should reproduce it, and was not tried.
+**Tests.** `tests/faults/test_slow_hosts.py`, with a simulated CPU. `benchmarks.lost_host --cpu-share` starves a real launcher.
