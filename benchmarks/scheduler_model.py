@@ -1,6 +1,6 @@
 """Runs the real scheduler against a fluid model of the fleet, under the sessions of `chat`.
 
-    python -m benchmarks.scheduler_model [--sessions 400] [--duration-s 600] [--surge START END] [--seed 0]
+    python -m benchmarks.scheduler_model [--sessions 400] [--duration-s 600] [--seed 0]
 
 A pipeline is a rate and a transit time, a copy takes a fixed time, and a token takes its lane's forecast.
 There are no frames and no hosts, so it compares the scheduler's policies, and cannot show a collapse.
@@ -48,6 +48,9 @@ class Session:
 
 
 class FleetModel:
+    prefill_slowdown = 1.0
+    """Stretches the pipelines' time, unknown to the scheduler."""
+
     def __init__(self, deployment, sessions, seed):
         self.now = deployment.scenario.emulation.start_time_s
         self.counts, self.token_times, self.waits_s = Counter(), Counter(), []
@@ -117,7 +120,7 @@ class FleetModel:
 
     def _advance_pipelines(self, active):
         for pipeline, prompts in self._scheduler._prefill._queues.items():
-            time_s = STEP_S / pipeline.slowdown
+            time_s = STEP_S / pipeline.slowdown / self.prefill_slowdown
             for prompt in sorted(prompts, key=lambda item: item.sort_key):
                 session = active[prompt.stream.requirements.key]
                 if session.unstarted_count and time_s > 0:
@@ -198,17 +201,14 @@ def main():
     parser.add_argument("--sessions", type=int, default=400)
     parser.add_argument("--duration-s", type=int, default=600)
     parser.add_argument("--window-s", type=int, default=100)
-    parser.add_argument("--surge", type=float, nargs=2, metavar=("START", "END"), help="4 times the sessions")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     scenario, random = load_scenario("lumara", options.overrides), Random(options.seed)
     deployment = create_deployment(scenario, load_checkpoint(None), "mesh", options.seed)
     stations, start = deployment.context.nodes.stations, scenario.emulation.start_time_s
-    spans = [(RAMP_S * random.random(), math.inf) for _ in range(options.sessions)]
-    if options.surge:
-        spans += [(options.surge[0] + 10 * random.random(), options.surge[1]) for _ in range(3 * len(spans))]
-    choices = random.choices(stations, [1 / (rank + 1) for rank in range(len(stations))], k=len(spans))
-    sessions = [Session(key, start + a, start + b) for key, (a, b) in zip(choices, spans, strict=True)]
+    times = [start + RAMP_S * random.random() for _ in range(options.sessions)]
+    choices = random.choices(stations, [1 / (rank + 1) for rank in range(len(stations))], k=len(times))
+    sessions = list(map(Session, choices, times))
     model = FleetModel(deployment, sessions, options.seed)
     for _ in range(options.duration_s // options.window_s):
         for _ in range(round(options.window_s / STEP_S)):

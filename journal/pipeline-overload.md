@@ -76,6 +76,63 @@ They had not ended 80 s after the surge in those runs. In the fluid model, the r
 and about 125 of them still decode after 60 s. With the 325 streams of the ordinary sessions that makes 450, and the boards carry at most 430 streams with their prefill (calculated).
 Earlier versions of the model ended their refusals sooner only because about 100 admitted prompts waited in the pipelines, which is the state that collapses.
 
+That calculation took the number of extra streams as given. It is not, as the next section shows. The aim is still missed: `tests/station/test_surge.py` has the expected failure.
+
+## Retries go last
+
+In the model, a saturated `lumara` makes about 690 tokens/s, and `chat` needs 610. It holds about 390 streams, and refusals end when no more than 50 to 70 of them are the surge's (calculated).
+A little over half of those streams outlast a minute, so a surge may leave only about 100. With equal chances for all requests it left 210, and 190 ordinary sessions were waiting behind them.
+So the *order* of admission decides the recovery. A larger buffer does not, because the surge fills it too.
+
+A prototype of the stations' queues on the fluid model compared the options (simulated). Its pipelines were 10% slower than the scheduler expects, as a guess at the real ones.
+
+| Option | Last refusal after the surge (s), by seed | Of the 400 ordinary sessions, refused at least once |
+| --- | --- | --- |
+| The earlier admission | 150, 116, 121 | 280 to 304 |
+| A wait of 9 s | 137 | 279 |
+| Retries last, with the earlier offers | 125 | 81 |
+| Retries last, and one first attempt always passed to the scheduler | 86, 91 | 57 to 62 |
+| **The same, and also one retry while no first attempt waits** | 59, 64, 62, 55, 80, 45 | 48 to 85 |
+| That, with a wait of 6 s from the arrival | 100, 62, 86, 111, 100, 37 | 59 to 70 |
+| Eight first attempts passed on, with a wait of 6 s | 86, 64, 39, 75, 82, 115, 51 | 42 to 65 |
+| That, with a wait of 9 s | 79, 72, 57 | 43 to 49 |
+| Eight, and a prompt limit of 48 instead of 32 | With 6 s: 80, 66. With 9 s: 101, 80 | 49 to 63 |
+| Eight, and next turns before new conversations | With 6 s: 33, 68, 83, 56, 79, 45. With 9 s: 78, 39 | 31 to 69 |
+| Eight, and during the surge no retry above half the prompt limit | With 6 s: 46, 57. With 9 s: 72, 64 | 27 to 47 |
+
+The seeds vary more than most rows differ, so I built the simplest of the good ones. The last row was told when the surge ends, and only shows what a signal of deep overload could gain at most.
+With the earlier offers, first attempts still timed out. My reading is that the offer was 0 while any request waited at the scheduler, so that a busy station passed on about one in 3 s.
+
+These were not built:
+
+| Option | Why not |
+| --- | --- |
+| A queue for the whole predicted wait | That wait is about 60 s after the surge. Clients give up on a request without a first byte after 12 s, and one that has begun must fail after 10 s without progress |
+| A third stream in a lane | Two already keep both rings busy, so it adds no output, and tokens take 780 ms (calculated). The surge would take those seats too |
+| A `Retry-After` of the predicted wait | That is 375 s during the surge (calculated). It would end the refusals by keeping the ordinary sessions away from free seats |
+
+**The design.** A station remembers a digest of each request that it refused for lack of capacity (`station/admission/refusal_history.py`). The same request then follows its key's first attempts, in the queue and at the scheduler.
+Tiers, keys' shares and resumes still come first, and the scheduler's decision by predicted wait is unchanged. A run without refusals has no retries.
+
+`python -m benchmarks.surge_model` has the real queue and the real scheduler. With `--distinct-retries`, no retry is recognized. Simulated, with seeds 21, 22 and 23:
+
+| | Retries not recognized | Retries last |
+| --- | --- | --- |
+| Last refusal after the surge (s) | 159, 157, 125 | 108, 79, 72 |
+| Refusals from 20 s after the surge | 697, 654, 456 | 133, 146, 38 |
+| Ordinary sessions refused at least once | 312, 304, 312 | 78, 77, 85 |
+| First token p50 / p99 from a turn's first attempt (s) | 42 / 222, 41 / 240, 31 / 203 | 7.5 / 155, 7.0 / 190, 6.0 / 148 |
+| Tokens/s in the surge | 687, 662, 662 | 665, 687, 657 |
+
+With seeds 11, 12, 24 and 25, the last refusal came after 112, 66, 70 and 100 s. **None of the seven meets 60 s.** They are worse than the prototype's, and I did not find out whether that is more than the seeds.
+The first 10 s probably cause the rest: the surge's requests are then first attempts too, and take the spare seats and those of some 50 ordinary sessions.
+
+**The cost.** While an overload lasts, a refused request is rarely admitted: in the prototype, retries had 3 to 8% of the admissions instead of 63%. The output is the same, and fewer sessions share it. After 300 s, a retry counts as a first attempt once more.
+A client that changes its prompt or its station is not recognized, and gains only on its own key's other clients. A station's workers do not share their digests.
+
+**Not shown.** This had no run on real processes. One simulation of complete nodes, `strip` on bands with 40 sessions and a surge to 160, passed its verdict with no error for an admitted stream.
+Its last refusal came 111 s after the surge, and 9 s before the run's end. A seat is freed only every 3 s there, so first attempts also time out, and the order gains little.
+
 ## Light load, and the seeds
 
 With 50 sessions, `chat` had first tokens of 2.5 / 8.4 s and an ITL of 461 / 523 ms at p50 / p99 (690cdf8, seed 34, 97 requests, `time_scale` 1 on 16 cores).

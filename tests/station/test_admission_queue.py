@@ -29,6 +29,7 @@ class FakeGeneration:
     state: str = "waiting"
     is_unplaced: bool = False
     has_taken_seat: bool = False
+    is_retry: bool = False
     blocking_scopes: frozenset = frozenset()
 
     @property

@@ -78,6 +78,12 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     tier: int = DEFAULT_TIER
     spread_count: int = 0
     """The leading rows that every satellite is expected to cache."""
+    is_retry: bool = False
+    """Whether its station has refused the same request for lack of capacity."""
+
+    def get_admission_rank(self) -> tuple[int, bool, bool]:
+        """Return its order among its scope's streams that wait for a slot."""
+        return self.tier, not self.is_resume, self.is_retry
 
     def count_copied_rows(self, missing_count: int) -> int:
         """Return the rows that a new holder copies, while the last missing_count are not computed."""

@@ -49,6 +49,8 @@ class GenerationBase(ABC):
         """The scopes that used prefill time at its last failed admission, unless its own was among them."""
         self.has_taken_seat = False
         """A generation of a lower tier was ended for it, so it needs no free slot on fixed lanes."""
+        self.is_retry = False
+        """Whether the same request was refused for lack of capacity. Only AdmissionQueue writes it."""
         self.needs_admission = False
         """The capacity with which it was admitted is gone before its first token."""
         self.requeue_time = math.inf

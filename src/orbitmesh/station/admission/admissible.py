@@ -7,6 +7,7 @@ from orbitmesh.protocol.streams import StreamError, StreamRequest
 
 class Admissible(Protocol):
     has_taken_seat: bool
+    is_retry: bool
 
     @property
     def request(self) -> StreamRequest: ...

@@ -2,7 +2,7 @@
 
 A key may use all capacity that no other key needs. Free capacity goes to the waiting key that runs the fewest
 generations on all stations together. If none becomes free, the key that runs the most loses its newest one.
-Each count is divided by the weight of the key's account.
+Each count is divided by the weight of the key's account. Within a key, resumes go first and retries last.
 All of that applies within a service tier. A higher tier goes first, and takes the seats of lower ones.
 A flex request gets only capacity that no other request needs, and leaves headroom for the next ones.
 """
@@ -21,6 +21,7 @@ from orbitmesh.protocol.streams import StreamError
 from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.admissible import Admissible
+from orbitmesh.station.admission.refusal_history import RefusalHistory
 from orbitmesh.station.admission.station_lock import StationLock
 from orbitmesh.station.admission.tier_preemption import TierPreemption
 
@@ -69,6 +70,10 @@ class _QueueEntry(Generic[Generation]):
         return self.generation.request.tier
 
     @property
+    def rank_in_scope(self) -> tuple[bool, bool]:
+        return not self.generation.has_output, self.generation.is_retry
+
+    @property
     def is_flex(self) -> bool:
         return self.tier == FLEX_TIER
 
@@ -110,6 +115,7 @@ class AdmissionQueue(Generic[Generation]):
         self._peer_usage: dict[int, _PeerUsage] = {}
         self._tiers = TierPreemption(environment, network, ROUND_INTERVAL_S)
         self._lock = StationLock(environment, network, self._admit_with_lock)
+        self._refusals = RefusalHistory()
         self._deferred_until: dict[tuple[str, int], float] = {}
         """By scope and tier."""
         self._limited_until: dict[str, float] = {}
@@ -150,6 +156,8 @@ class AdmissionQueue(Generic[Generation]):
             return
         if self._refuse_if_over_quota(generation):
             return
+        is_new = not (generation.has_output or generation.request.was_admitted)
+        generation.is_retry = is_new and self._refusals.is_retry(generation.request, self._environment.now)
         if entry.tier == PRIORITY_TIER:
             entry.seat_request_time = self._tiers.request_candidates()
         if self._is_next(entry) and self._try_admission(entry):
@@ -161,7 +169,7 @@ class AdmissionQueue(Generic[Generation]):
             lengths = Counter(entry.scope for entry in self._entries)
             excess = max(
                 reversed(self._entries),
-                key=lambda entry: (entry.tier, lengths[entry.scope], not entry.generation.has_output),
+                key=lambda entry: (entry.tier, lengths[entry.scope], entry.rank_in_scope),
             )
             self._entries.remove(excess)
             if not excess.generation.is_stopped:
@@ -241,6 +249,7 @@ class AdmissionQueue(Generic[Generation]):
             message = f"This API key has reached its max_streams={max_streams}. Retry when one has ended."
             entry.generation.fail(StreamError("rate_limit_exceeded", message))
         else:
+            self._refusals.record_refusal(entry.generation.request, self._environment.now)
             self._refuse(entry.generation)
 
     def _get_share(self, scope: str, generation_count: float) -> float:
@@ -248,10 +257,10 @@ class AdmissionQueue(Generic[Generation]):
 
     def _get_rank(
         self, entry: _QueueEntry[Generation], usage: Counter[str]
-    ) -> tuple[int, float, bool, float]:
+    ) -> tuple[int, float, tuple[bool, bool], float]:
         """The entry with the lowest rank is admitted first."""
         share = self._get_share(entry.scope, usage[entry.scope])
-        return entry.tier, share, not entry.generation.has_output, entry.arrival_time
+        return entry.tier, share, entry.rank_in_scope, entry.arrival_time
 
     def _is_next(self, entry: _QueueEntry[Generation]) -> bool:
         if not self._entries:
@@ -286,6 +295,11 @@ class AdmissionQueue(Generic[Generation]):
     def _remove_placed_entries(self) -> None:
         placed = {entry for entry in self._unplaced_entries if not entry.generation.is_unplaced}
         self._claims = deque(claim for claim in self._claims if claim[1] not in placed)
+        for entry in self._unplaced_entries:
+            if entry in placed:
+                self._refusals.remove_request(entry.generation.request)
+            elif entry.generation.is_stopped:
+                self._refusals.record_refusal(entry.generation.request, self._environment.now)
         self._unplaced_entries = [
             entry
             for entry in self._unplaced_entries

@@ -132,15 +132,17 @@ class BandBackend:
     def _may_request_slot(self, generation: BandGeneration) -> bool:
         """The offers limit each key's requests that wait at the schedulers.
 
-        Without a free slot, one per key waits there, and competes with the resumes.
+        Without an offer, one per cell waits there, so that the scheduler orders the requests of all stations.
+        Retries and lower tiers do not count against those that precede them.
         """
         scope, tier = generation.request.scope, generation.request.tier
         clients = self._chooser.list_serving_cells(generation.request.model)
-        limit = sum(1 if item.is_full(scope) else item.count_offered_slots(scope) for item in clients)
+        limit = sum(max(item.count_offered_slots(scope), 1) for item in clients)
         if tier == PRIORITY_TIER:
             limit = max(limit, MIN_PRIORITY_OFFER)
-        return limit > 0 and limit > sum(
-            item.is_unplaced and item.request.scope == scope and item.request.tier <= tier
+        rank = (tier, generation.is_retry)
+        return limit > sum(
+            item.is_unplaced and item.request.scope == scope and (item.request.tier, item.is_retry) <= rank
             for item in self._list_running()
         )
 
@@ -236,5 +238,6 @@ class BandBackend:
             return
         stream = generation.get_requirements()
         stream.weight = self._services.accounts.get_limits(stream.scope).weight
+        stream.is_retry = generation.is_retry
         stream.stream_digest = zlib.crc32(generation.stream_id.encode())
         client.update_stream(stream)

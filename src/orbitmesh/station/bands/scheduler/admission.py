@@ -57,9 +57,7 @@ class SlotAdmission:
         ranks = {stream: rank for rank, stream in enumerate(self._waiting)}
         waiting = (stream for stream in streams if stream.lane is None)
         self._waiting = sorted(waiting, key=lambda item: ranks.get(item, len(ranks)))
-        for stream in sorted(
-            self._waiting, key=lambda item: (item.requirements.tier, not item.requirements.is_resume)
-        ):
+        for stream in sorted(self._waiting, key=lambda item: item.requirements.get_admission_rank()):
             shares[stream] = slot_counts[stream.requirements.scope] / stream.requirements.weight
             slot_counts[stream.requirements.scope] += 1
         for stream in sorted(shares, key=lambda item: (item.requirements.tier, shares[item])):
