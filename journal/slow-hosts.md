@@ -74,6 +74,19 @@ Tokens in 30 s on the smaller shell. *Before* is the same code with these two me
 A run of `benchmarks.lost_host --cpu-share` on **real processes** shared its cores with over 200 runnable ones. All four launchers found their hosts starved, three later ended that, and every token was right.
 Five requests got neither a first token nor an error in time. It had the first version, and no baseline.
 
+## Launchers that share one starved machine
+
+Taking hosts out in turn would only add failovers there. Ten hosts shared one simulated CPU, and in none of these runs did a host count as starved at the scheduler, although all ten reported it. Tokens in 45 s:
+
+| The CPU time, as a share of what they had used | Before | Only retransmissions | Both |
+| --- | --- | --- | --- |
+| 80% | 528 | 845 | 827 |
+| 70%, another seed | 227 | 351 | 243 |
+| 50% | 18 | 66 | 52 |
+| 60% for 6 s and 300% for 5 s in turn, two seeds | 879, 732 | 860, 741 | 831, 750 |
+
+**Such a fleet still collapses:** at 100% it served 1,461. The ignored reports take back part of what the retransmissions gain. Reports from only a few satellites of each host were not tried.
+
 ## Streams that stall together
 
 One station had restarted 350 streams in 8 s. A station now has at most 8 restarts in progress for which a timeout is the only evidence. The other streams ask for their lanes' token logs.
