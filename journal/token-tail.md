@@ -316,6 +316,36 @@ and over the whole run it had a p99 of 661 ms and a p99.9 of 825. So the table h
 - Three of 336 second tokens took 660 to 730 ms. In each, the first token arrived within 30 ms of the members' last rows.
 - A copy over a pair's link adds about 20 ms to a token. Probably a second bulk frame starts just before the next step reserves the link. Allowing one frame per step might gain 2 ms of p99, and would slow the copies.
 
+## What the slowest 1% is after the faster steps
+
+On real processes, most of it was [the host's lateness at snapshots](late-shares.md). Without a host, the main job had a p99 of 541 ms, and its level one of 530 (simulated at 61c5795, a ramp of 50 s, 25,000 gaps from 45 to 86 s, one seed).
+Changes of group within 1.3 s of a snapshot were 54% of its slowest 1%, and undisturbed tokens of slow lanes 39%. The excess of such a change, at p50 / p90:
+
+| Columns moved, summed over the rings | At a snapshot | With a slide | At other times (ms) |
+| --- | --- | --- | --- |
+| 1 | 4 / 18 | 21 / 33 | 4 / 14 |
+| 2 | 12 / 32 | 31 / 50 | 5 / 27 |
+| 4 | 29 / 88 | | 13 / 28 |
+
+The search prices a change at almost nothing, so one failure shifts a row of lanes in both rings, and the next snapshot shifts it back. I added these excesses to the fluid model, from 100 to 600 s, with the seeds 3, 4 and 5:
+
+| Option | Estimated p99 (ms) | Changes per 100,000 tokens | Mean first token (s) |
+| --- | --- | --- | --- |
+| As it is | 548.2, 548.2, 548.9 | 3,520 and 3,690 in the first and the last | 3.52, 3.58, 3.41 |
+| Each column costs 0.3 of the lane's cost, while the group is in its window | 546.7, 546.8, 547.8 | 2,240 and 2,120 | 3.47, 3.51, 3.76 |
+| That cost everywhere | 546.2, 546.8 | 2,110 in the first | 3.57, 3.63 |
+| And seats for the context after 300 tokens instead of 50 | 545.8, 546.1 | 2,160 in the first | 3.62, 3.57 |
+| That cost, and a board price smoothed over 40 s instead of 10 | 546.3, 546.9 | 1,890 in the first | 3.38, 3.50 |
+
+None was adopted. The second row gains 1.3 ms in a model, and its groups no longer follow their base index off a dead end, which `test_lane_groups.py` requires.
+A cost of 1 per column only postponed the changes. Two other guesses were wrong too:
+
+- **A lower price of a spare** does not turn the faster steps into p99. At 0.35, third members double, and the estimate falls by 1 to 2 ms for a pipeline less (one seed). The slowest lanes remain pairs at the equator, with contexts of 500 to 700.
+- **The search does not sum the rings** of a lane with two streams. It already uses twice the slower one.
+
+So 540 ms is out of reach for this design: the lanes' own p99 is 536 ms in the first 400 s, and 540 up to 600 s. Not tried: one bulk frame per step, shorter gaps on detours of five hops, and the relays' slack for repeated chunks,
+which could lengthen first tokens on a late host.
+
 ## All changes together, at ed3fb5d
 
 [Three alternating runs](../docs/performance.md#the-main-job) on new seeds gave a p99 of 561, 554 and 555 ms, against 597, 563 and 562 for 6d5362c. The first pair had 0.5 and 2.2 cores of steal, so the gain is the other two's 7 to 10 ms.
