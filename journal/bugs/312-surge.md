@@ -46,3 +46,5 @@ The verdict still **failed** it, for one prompt that waited too long instead of 
 Short prompts go first, so I suspect that they overtake the longer ones that were admitted at the surge's start. That was not examined, and has no expected failure.
 
 **With the standing pipelines,** [two runs](../pipeline-overload.md#the-bundled-surge) passed the verdict with no error of an admitted connection. Refusals still outlast the surge by over 80 s.
+
+[Retries now go last](../pipeline-overload.md#retries-go-last), which shortens that time by 30 to 50% in the model. It still exceeds the aim of 60 s, and `tests/station/test_surge.py` has the expected failure.
