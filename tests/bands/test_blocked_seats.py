@@ -10,6 +10,7 @@ from orbitmesh.protocol.holder_messages import RowsHeld
 from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
+from orbitmesh.protocol.tiers import DEFAULT_TIER, PRIORITY_TIER
 from orbitmesh.protocol.timeouts import PROMISED_GAP_S
 from orbitmesh.satellite.bands import link_reporter
 from orbitmesh.satellite.kv.row_transfer import RowTransfers
@@ -23,14 +24,15 @@ from tests.support.mesh_client import create_token_ids, filter_messages, open_st
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 
-def count_moved_streams(checkpoint, stream_count):
+def count_moved_streams(checkpoint, stream_count, prefill_count=0, tier=DEFAULT_TIER):
     """Seat the streams in band 0, then open the other bands and fail every link of its first ring."""
     cluster = start_mesh(checkpoint, None, *BANDS)
     plans, station = dict(enumerate(cluster.get_current_plan())), cluster.nodes.stations[0]
     closed_bands = set(plans) - {0}
     scheduler = BandScheduler(cluster.context, plans, closed_bands, Random(0), 0.0)
     streams = [
-        StreamRequirements(key, 20, 64, 0, 0, -1, False, None, None, "") for key in range(stream_count)
+        StreamRequirements(key, 20, 64, prefill_count, 0, -1, False, None, None, "", tier=tier)
+        for key in range(stream_count)
     ]
     scheduler.record_requirements(station, StationRequirements(streams, ()), 0.0)
     list(scheduler.schedule(0.0))
@@ -45,6 +47,11 @@ def count_moved_streams(checkpoint, stream_count):
 
 def test_stream_with_rows_leaves_a_lane_without_a_link(tiny_model):
     assert count_moved_streams(tiny_model, 1) == 1
+
+
+@pytest.mark.parametrize(("tier", "expected_count"), [(DEFAULT_TIER, 0), (PRIORITY_TIER, 1)])
+def test_only_an_urgent_prompt_leaves_such_a_lane_during_its_prefill(tiny_model, tier, expected_count):
+    assert count_moved_streams(tiny_model, 1, 19, tier) == expected_count
 
 
 def test_further_streams_wait_until_the_moved_ones_decode(tiny_model):
