@@ -47,6 +47,14 @@ The check of a retirement takes 0.08 s of CPU for `lumara`, and 7 s for `lumara-
 
 On both layouts, changes also completed with the leading controller killed, with three concurrent requests at three hosts, and with the requester's host killed while its satellite joined. A satellite of a lost host could be retired, and did not start with that host.
 
+A tester who wrote none of it then changed the fleet of `small` with 4 layers under four streams of the `openai` package, on one launcher. No stream failed, every token was right, and the longest gap was 3.7 s.
+
+| Change, measured on real processes | Faults meanwhile | Bands | Fixed lanes, two runs |
+| --- | --- | --- | --- |
+| Add 2 | A paused store, and a wipe of one of them | 23 s | 12 s |
+| Retire 1 with a stream | A killed leader, and a pause of that satellite | 3.5 s | 3.1 and 6.5 s |
+| Add it again | Its isolation | 19 s | 12 s |
+
 ## What went wrong
 
 - A restored cluster with a retired satellite never became ready. The record was right, and [the route search was not](bugs/avoided-target-empties-routes.md).

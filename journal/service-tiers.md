@@ -148,6 +148,35 @@ The first two need *urgent* chunks, which preempt decoding between two steps. Th
 The first row's ITL is from the clients' report, and the others' from the stations. A third of the prompts got their own pipeline, and no run restarted.
 On `small` with 4 layers, which has no spares when full, the median fell from 5.75 to 2.26 s, against 1.72 s when idle.
 
+Two more seeds, from 32 to 70 s, with all changes. The last rows use an own pipeline from a ratio of 1.2 (simulated):
+
+| Code | Seed | First token p50 / p90 / longest (s) | Own pipelines | Others' ITL p90 / p99 (ms) | Their tokens |
+| --- | --- | --- | --- | --- | --- |
+| Before | 72 | 2.87 / 5.49 / 6.86 | | 522 / 872 | 9,584 |
+| | 73 | 2.97 / 5.59 / 6.30 | | 522 / 864 | 9,626 |
+| **From 1.5** | 72 | 2.50 / 3.16 / 4.05 | 40% | 783 / 1,013 | 8,906 |
+| | 73 | 2.53 / 3.03 / 5.19 | 31% | 604 / 947 | 9,172 |
+| From 1.2 | 72 | 2.02 / 2.53 / 3.19 | 91% | 843 / 1,153 | 8,408 |
+| | 73 | 2.11 / 3.18 / 4.16 | 94% | 840 / 1,131 | 8,488 |
+
+At about one priority request per second, the others lose 5 to 7% of their tokens, and 12% with the lower ratio. That ratio still misses the p90 in one seed. The pipelines of the main job have hops of 0.88 s,
+so each priority request would also delay dozens of its streams (calculated). We kept 1.5. Without other tiers, a simulated `chat` on `small` with bands has the same history before and after this section's changes and those for flex.
+
+Measured on real processes at full size: a255b77a, seed 1452, one pair, with no refusal of a priority request and no wrong token. The default tier's ITL was 514 / 886 ms at p50 / p99.
+
+| Backlog | Requests | First token p50 / p90 / longest (s) | Ratio at p50 / p90 |
+| --- | --- | --- | --- |
+| None | 27 | 1.81 / 1.96 / 2.11 | |
+| Long replies | 51 | 2.66 / 3.17 / 4.01 | 1.47 / **1.62** |
+
+With the `openai` package, on real processes of `small` with 4 layers and slow boards. Each row is one run on shared cores, and every token and digest equaled the reference:
+
+| Layout | Median of 7 prompts of 20 tokens, idle and full (s) | One of 400 (s) | Of 20, with three satellites killed, paused or isolated (s) | p99 lateness (ms) |
+| --- | --- | --- | --- | --- |
+| Bands | 1.79, 2.65 | 22, 45 | 2.5 to 3.9 | 35 |
+| Fixed lanes | 3.00, 3.15 | 32, 38 | 3.1 to 3.5 | 5 |
+| Fixed lanes, beside a build | 3.49, 3.19 | 39, 41 | 2.6 to 3.4 | 410. Several satellites were silent for seconds, and one idle request got `generation_stalled` |
+
 - **An own pipeline gains less than its hops predict.** They take 0.24 s, but a chunk waits for the committed step of each busy board, so a prefill takes 1.7 to 2.1 s. It is therefore only the last resort.
 - **Its stops avoid the prompt's own lane.** On `small`, the first pass otherwise took 0.55 s instead of 0.15.
 - **The preemption is bounded** for each stage of a pass, so priority prompts cannot starve a stream. The satellite tells the stream's station, which would otherwise restart the run.
@@ -223,3 +252,7 @@ The first tokens were the real cost: default streams counted the flex streams of
 | No flex work | 191 / 266 | 301, 248, 266, 240 | 2.29 / 6.44 | |
 | Flex stays on its lane | 191 / 268 | 309, 235, 266, 238 | 2.68 / 6.98 | 74 |
 | **Flex leaves** | 191 / 268 | 309, 237, 266, 237 | 2.49 / 6.72 | 75 |
+| Four more seeds: no flex work | 191 / 264 | 301, 242, 242, 272 | 2.11 / 4.59 | |
+| Flex leaves | 191 / 263 | 269, 233, 263, 275 | 2.26 / 5.54 | 75 |
+
+Over all eight seeds, the p99 ITL is 266 ms with and without flex work, and first tokens are 6% later at p50 and 7% at p90. A single seed's p99 differs by -11 to +9%.
