@@ -1,7 +1,7 @@
 # Open: the slowest `priority` requests miss their limit
 
 **Found by** the [runs of the tiers](../service-tiers.md#a-priority-requests-wait-on-lumara). Two limits were missed. Both now hold, the first only at the median: on a full `lumara` the ratio is 1.47 at p50 and 1.62 at p90 (measured).
-The slowest requests share a pipeline with another one, or find no slot without a failed link. Only a full-size run shows that.
+The slowest requests probably share a pipeline with another one, or find no slot without a failed link. Only a full-size run shows that.
 
 | Limit | Result | Cause | Fix |
 | --- | --- | --- | --- |
