@@ -374,3 +374,10 @@ Nobody but its author has read this change.
 
 Repeats of link reports are now [spread](late-shares.md#the-work-of-a-snapshot), so `test_repeated_report_does_not_replace_a_change_of_the_same_instant` no longer reached its race, and failed the assertion that it had.
 It now sets the spread to 0. No assertion changed. Nobody but its author has read this change.
+
+## Four tasks per layer
+
+A layer's [fourth task](standing-pipelines.md#four-stops-per-layer-for-a-long-backlog) renumbered the tasks that the tests of stops name. Each number still names the same step of the same layer.
+
+`test_resumes_of_a_long_rebuild_are_refused_in_time_and_finish[bands]` failed its *lower* limit of 16 s, because the rebuild now took 13.5 s. `test_prompt_changes_to_an_idle_pipeline_once_and_only_for_a_large_gain`
+counted a change of depth as a change of pipeline. Both now call `disable_deepening`, which restores their former conditions. No limit, seed or assertion changed. Nobody but its author has read this change.

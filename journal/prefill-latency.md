@@ -102,3 +102,4 @@ Without any other prompt, a typical first token takes about 3.2 s: 1.4 of stops,
 
 Both need a second path per layer. Two boards that each compute whole layers for alternate positions, and exchange K and V, would halve the hops of the critical path: 0.45 s (calculated). Four would give a long prompt
 on an idle fleet twice the speed. A third stop per layer gives it only 12%, because the attention stop remains. That needs two owners per layer in the plan, the loan and the recovery, and was not built.
+[Four stops per layer](standing-pipelines.md#four-stops-per-layer-for-a-long-backlog) were built instead.

@@ -41,8 +41,35 @@ One prompt on an idle `lumara`, first token in seconds (simulated, one run each)
 | 30 after 600 cached | 4.1 | 3.5 |
 | 30 after 2,000 cached | 9.1 | **10.6** |
 
-A long prompt on an idle fleet is slower, because it had four pipelines of 32 boards and now has one of 64. The model predicts that spreading it costs the other prompts more than it gains.
+A long prompt on an idle fleet is slower, because it had four pipelines of 32 boards and now has one of 64. It later got [more stops](#four-stops-per-layer-for-a-long-backlog).
 The last row is the copy of 1 GB of rows from four satellites, to the stops and to the lane. No order of the copies fixes that.
+
+## Four stops per layer for a long backlog
+
+One pipeline computed about 65 positions per second, however idle the fleet was. The options, for 2,000 positions (calculated, without about 4 s of transit):
+
+| Option | Stop times, s | Verdict |
+| --- | --- | --- |
+| Two stops | 31 | |
+| A third stop for three quarters | 27.5 | The attention stop remains the slowest |
+| Stops without rows alternate between boards | 23 | The same limit, and a worker per chunk in every plan |
+| Four stops: K and V, Q and the core, the output projection with some quarters, the other quarters | 18.4 | **Chosen.** The pipeline stays a chain, so moves, loans and recovery needed no new rule |
+| Two owners per layer that alternate chunks | 15.5 | Needs an exchange of rows, and two paths in the plan, the loan and the recovery |
+| Two jobs, of which the second trails | 31 | The second half can attend only once the first has passed. Interleaved blocks are the previous option |
+
+The output projection became a task of its own. Pipelines of one or two stops per layer keep it on the owner, with the same charges.
+A pipeline deepens if three others are idle and that saves 2 s, which takes about 700 positions on `lumara` (estimated). It returns to two stops when its backlog ends or no other is idle.
+
+| Simulated | Two stops | Up to four |
+| --- | --- | --- |
+| First token of 2,000 tokens on an idle `lumara`, seeds 301 to 303, s | 33.8, 33.9, 33.7 | 21.9, 22.1, 25.1 |
+| The main job in `scheduler_model`, seed 311, 100 to 200 s: first token p50 / p90 / p99, s | 2.8 / 6.0 / 11.7 | 2.8 / 5.0 / 11.3 |
+| The same, 200 to 300 s | 2.8 / 5.2 / 11.0 | 2.8 / 4.8 / 9.4 |
+
+- The main job changed a depth 3 times in that run, so its differences are noise. It gains nothing, because its pipelines are rarely idle. Nothing was measured on real processes.
+- The ordinary fault seeds have few long prompts. We ran 16 seeds with two sessions, prompts of about 500 tokens and 10 planes. Ten lost a stop of a deep pipeline, 40 times in all, and none failed.
+- Head outputs travel in the size of a hidden state. A model whose queries are wider than that, such as Qwen3-30B-A3B, gets at most three stops.
+- From about position 2,000, the core makes the attention stop the slowest again.
 
 ## The entrance
 

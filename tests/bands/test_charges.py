@@ -30,7 +30,7 @@ def test_two_stops_are_charged_for_a_whole_layer_and_for_sending_its_rows(tiny_m
         cluster = MeshCluster(tiny_model, [*BAND_SETTINGS, *RELIABLE_LINKS])
         first, second, other = cluster.initial_plan[0].stages[0].members[:3]
         owner = second if is_split else first
-        workers = (*[other] * 3, first, owner, owner, *[other] * 6)
+        workers = (*[other] * 4, first, *[owner] * 3, *[other] * 8)
         request = HoldRows(
             1, 1, "stream", "", (300,), 8, True, False, (), None, PrefillPlan(1, workers, 1, PromptRank())
         )

@@ -22,7 +22,7 @@ def start_long_prompt(checkpoint, monkeypatch):
     return cluster, pipelines, stream, chains
 
 
-@pytest.mark.parametrize("tasks", [(6, 7), (6, 7, 9, 10)], ids=["one-layer", "two-layers"])
+@pytest.mark.parametrize("tasks", [(8, 9), (8, 9, 12, 13)], ids=["one-layer", "two-layers"])
 def test_new_owner_copies_the_rows_that_the_lane_has(tiny_model, monkeypatch, tasks):
     """Computing them again would take over 8.5 s, and is no progress."""
     cluster, pipelines, stream, chains = start_long_prompt(tiny_model, monkeypatch)
@@ -34,7 +34,7 @@ def test_new_owner_copies_the_rows_that_the_lane_has(tiny_model, monkeypatch, ta
 def test_lanes_holder_can_be_lost_with_the_stops(tiny_model, monkeypatch):
     """The station first names the holder as the source, and learns of its loss later."""
     cluster, pipelines, stream, chains = start_long_prompt(tiny_model, monkeypatch)
-    lose_stops(cluster, pipelines, (6, 7))
+    lose_stops(cluster, pipelines, (8, 9))
     cluster.wait_until(lambda: list_plans(chains)[-1].losses, 3)
     (holder,) = list_plans(chains)[-1].earlier_workers[LOST_LAYER]
     isolate_worker(cluster, holder)

@@ -15,6 +15,7 @@ from orbitmesh.station.bands.scheduler.fleet_view import REPORT_LIFETIME_S
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from tests.bands.test_seating import SchedulerDriver, create_requirements
 from tests.support.mesh_cluster import SLICED_BANDS
+from tests.support.pipelines import disable_deepening
 
 
 def create_prompt(key, count=100, **fields):
@@ -28,9 +29,9 @@ def list_workers(driver, streams, **options):
 
 def check_blocks(driver, workers):
     view, rings = driver.scheduler.view, driver.cluster.initial_plan[0].layer_stage_indexes
-    assert [view.coordinates[key][1] for key in workers] == [ring for ring in rings for _ in range(3)]
+    assert [view.coordinates[key][1] for key in workers] == [ring for ring in rings for _ in range(4)]
     quarters = [view.missing_quarters[view.coordinates[key]] for key in workers]
-    assert all(first != second for first, second in zip(quarters[1::3], quarters[2::3], strict=True))
+    assert all(first != second for first, second in zip(quarters[2::4], quarters[3::4], strict=True))
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -108,16 +109,17 @@ def test_lost_stop_is_replaced_at_once_and_no_other_moves(tiny_model):
     driver, streams = SchedulerDriver(tiny_model, *SLICED_BANDS), [create_prompt(0)]
     (workers,) = list_workers(driver, streams)
     for _ in range(3):
-        new_workers = driver.place_streams(streams, suspects=(workers[4],))[0].workers
+        new_workers = driver.place_streams(streams, suspects=(workers[5],))[0].workers
         check_blocks(driver, new_workers)
-        assert {old for old, new in zip(workers, new_workers, strict=True) if old != new} == {workers[4]}
+        assert {old for old, new in zip(workers, new_workers, strict=True) if old != new} == {workers[5]}
         workers = new_workers
 
 
 @pytest.mark.parametrize(("position_count", "expected_count"), [(40, 0), (600, 1)])
 def test_prompt_changes_to_an_idle_pipeline_once_and_only_for_a_large_gain(
-    tiny_model, position_count, expected_count
+    tiny_model, monkeypatch, position_count, expected_count
 ):
+    disable_deepening(monkeypatch)  # A change of depth also changes workers.
     driver, streams = SchedulerDriver(tiny_model), [create_prompt(key, position_count) for key in range(2)]
     view = driver.scheduler.view
     suspects = tuple(set(driver.cluster.nodes.satellites) - set(view.members[0].ravel().tolist()))
@@ -137,7 +139,7 @@ def test_finished_layer_keeps_a_worker_whose_stop_moves(tiny_model):
         item for item in driver.scheduler._prefill._layout.pipelines if item is not pipeline
     ).workers
     prompt = replace(prompt, prefill_count=10, finished_counts=(100, 100, 95, 90))
-    assert driver.place_streams([prompt])[0].workers == workers[:3] + pipeline.workers[3:]
+    assert driver.place_streams([prompt])[0].workers == workers[:4] + pipeline.workers[4:]
 
 
 def test_owner_without_memory_is_replaced_for_that_prompt_only(tiny_model):
@@ -183,17 +185,17 @@ def test_new_scheduler_keeps_the_workers_of_running_prompts(tiny_model):
 def test_finished_layer_that_loses_a_worker_gets_complementary_quarters(tiny_model):
     driver, prompt = SchedulerDriver(tiny_model, *SLICED_BANDS), create_prompt(0)
     (workers,) = list_workers(driver, [prompt])
-    flipped = (*workers[:1], workers[2], workers[1], workers[1], *workers[4:])
+    flipped = (*workers[:1], workers[3], workers[3], workers[1], workers[1], *workers[5:])
     driver.scheduler._streams[driver.cluster.nodes.stations[0]][0].prefill.workers = flipped
     prompt = replace(prompt, prefill_count=0, finished_counts=(100,) * 4)
-    check_blocks(driver, driver.place_streams([prompt], suspects=(workers[2],))[0].workers)
+    check_blocks(driver, driver.place_streams([prompt], suspects=(workers[3],))[0].workers)
 
 
 def test_new_scheduler_repairs_a_pipeline_that_it_knows_only_from_mixed_workers(tiny_model):
     driver, prompt = SchedulerDriver(tiny_model, *SLICED_BANDS), create_prompt(0)
     placement, cluster = driver.place_streams([prompt])[0], driver.cluster
-    first, second = placement.workers[1:3]
-    mixed = replace(placement, workers=(second, second, first, *placement.workers[3:]))
+    first, second = placement.workers[2:4]
+    mixed = replace(placement, workers=(second, second, second, first, *placement.workers[4:]))
     driver.scheduler = BandScheduler(
         cluster.context, dict(enumerate(cluster.initial_plan)), (), Random(1), cluster.now
     )

@@ -160,9 +160,9 @@ def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_m
         return compute_stop(computer, run, chunk, end_task)
 
     def delay_last_layer(network, destination, message):
-        if isinstance(message, PrefillChunk) and message.task == 2:
+        if isinstance(message, PrefillChunk) and message.task == 3:
             sent_positions.append(message.position)
-        if not (isinstance(message, PrefillChunk) and message.task == 8):
+        if not (isinstance(message, PrefillChunk) and message.task == 11):
             return True
         time = end_time + 0.6 if message.end_position == 99 else end_time - 0.46 * (96 - message.position)
         arguments = (network._node_id, send, network, destination, message)

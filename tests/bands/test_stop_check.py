@@ -7,12 +7,14 @@ import pytest
 from orbitmesh.emulation.board import Board
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.model.steps import get_quarter_block_id
+from orbitmesh.placement.bands.pipeline_shape import OUTPUT_TASK
 from orbitmesh.protocol.chunk_format import encode_chunk
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.runtime.simulator.piece_check import PhysicsViolationError
 from orbitmesh.runtime.simulator.stop_check import MAX_INTERVAL_COUNT, FreeTime
 from orbitmesh.satellite.bands.prefill import stop_compute
 from orbitmesh.satellite.bands.prefill.stop_compute import StopComputer
+from orbitmesh.satellite.bands.prefill.stop_lender import StopLender
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import BANDS, MEMORY_BOUND_BOARD, SLICED_BANDS, start_mesh
 from tests.support.pipelines import move_layer, override_workers, start_pipeline
@@ -26,7 +28,7 @@ def run_prompt(checkpoint, monkeypatch, settings=SLICED_BANDS, depth=2, **option
     return cluster
 
 
-@pytest.mark.parametrize("depth", [1, 2])
+@pytest.mark.parametrize("depth", [1, 2, 4])
 @pytest.mark.parametrize("board", [(), MEMORY_BOUND_BOARD], ids=["compute", "memory"])
 def test_every_operation_of_a_scored_prompt_is_checked(tiny_model, monkeypatch, board, depth):
     cluster = run_prompt(tiny_model, monkeypatch, (*SLICED_BANDS, *board), depth, sampling=SCORED)
@@ -34,7 +36,9 @@ def test_every_operation_of_a_scored_prompt_is_checked(tiny_model, monkeypatch, 
     assert sum(check.chunk_count for check in cluster.stop_checks.values()) == operation_count > 0
 
 
-@pytest.mark.parametrize("name", ["rows_work", "attention_work", "core_work", "router_work", "expert_work"])
+@pytest.mark.parametrize(
+    "name", ["rows_work", "query_work", "core_work", "output_work", "router_work", "expert_work"]
+)
 def test_term_that_is_a_tenth_too_small_is_caught(tiny_model, monkeypatch, name):
     """For the core and the router, that is under 1 µs."""
     create_record = stop_compute._create_worker_record
@@ -49,7 +53,7 @@ def test_term_that_is_a_tenth_too_small_is_caught(tiny_model, monkeypatch, name)
         run_prompt(tiny_model, monkeypatch)
 
 
-@pytest.mark.parametrize(("end_task", "options"), [(11, {}), (12, {"sampling": SCORED})])
+@pytest.mark.parametrize(("end_task", "options"), [(14, {}), (16, {"sampling": SCORED})])
 def test_short_charge_of_the_last_stop_is_caught(tiny_model, monkeypatch, end_task, options):
     compute_stop = StopComputer.compute_stop
 
@@ -82,10 +86,10 @@ def test_two_operations_at_once_are_caught(tiny_model, monkeypatch):
 
 def test_operation_during_a_decode_pass_is_caught(tiny_model, monkeypatch):
     cluster, (workers,) = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)
-    environment = cluster._environments[workers[4]]
+    environment = cluster._environments[workers[5]]
     environment.hold_board()
     environment._board.release()
-    with pytest.raises(PhysicsViolationError, match="before task 5 is complete inf ms too early"):
+    with pytest.raises(PhysicsViolationError, match="before task 7 is complete inf ms too early"):
         open_stream(cluster, create_token_ids(11), 1).check_reply()
 
 
@@ -98,6 +102,18 @@ def test_rows_that_travel_without_a_charge_are_caught(tiny_model, monkeypatch):
     monkeypatch.setattr(PrefillChunk, "get_extra_bytes", omit_rows)
     with pytest.raises(PhysicsViolationError, match="input of 8192 bytes instead of 24576"):
         run_prompt(tiny_model, monkeypatch)
+
+
+def test_head_outputs_that_travel_without_a_charge_are_caught(tiny_model, monkeypatch):
+    get_extra_bytes = PrefillChunk.get_extra_bytes
+
+    def omit_head_outputs(chunk, costs):
+        return get_extra_bytes(chunk, costs) - (chunk.task == OUTPUT_TASK) * costs.state_bytes
+
+    monkeypatch.setattr(PrefillChunk, "get_extra_bytes", omit_head_outputs)
+    monkeypatch.setattr(StopLender, "_list_lendable_stops", lambda _: [])
+    with pytest.raises(PhysicsViolationError, match="input of 8192 bytes instead of 16384"):
+        run_prompt(tiny_model, monkeypatch, depth=4)
 
 
 def test_quarter_that_the_satellite_lacks_is_caught(tiny_model, monkeypatch):
@@ -117,12 +133,12 @@ def test_quarter_that_the_satellite_lacks_is_caught(tiny_model, monkeypatch):
 def test_quarters_of_either_attention_worker_may_be_the_input(tiny_model, monkeypatch, is_held_first):
     """Both have computed the chunk, and the satellite holds only the quarters that one of them left."""
     cluster, (workers,) = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)
-    check, inventory = cluster.stop_checks[workers[5]], cluster.get_node(workers[5]).inventory
+    check, inventory = cluster.stop_checks[workers[7]], cluster.get_node(workers[7]).inventory
     holds_first_half = inventory.get_block(get_quarter_block_id(1, 0)) is not None
     for first in (0, 2) if holds_first_half == is_held_first else (2, 0):
-        check.record_payload(encode_chunk(PrefillChunk(1, 0, 0, 1, 5, 0.0, first, first + 2, 0, bytes(1024))))
+        check.record_payload(encode_chunk(PrefillChunk(1, 0, 0, 1, 7, 0.0, first, first + 2, 0, bytes(1024))))
     cluster.run_for(0.1)
-    cluster.call_node(workers[5], check._check_message, workers[7], PrefillChunk(1, 0, 0, 1, 6))
+    cluster.call_node(workers[7], check._check_message, workers[9], PrefillChunk(1, 0, 0, 1, 8))
     assert check.chunk_count == 1
 
 
@@ -135,7 +151,7 @@ def finish_chunk_on_arrival(cluster, satellite, unstarted_end_position, is_used=
         cluster.call_node(satellite, check._check_result, PrefillChunk(1, 0, 2, 3, 1))
     chunk = PrefillChunk(1, 0, 2, 3, 1, states=bytes(2**15))
     cluster.call_node(satellite, check.record_payload, encode_chunk(chunk))
-    cluster.call_node(satellite, check._check_result, PrefillChunk(1, 0, 2, 3, 2, 0.0, 0, 4))
+    cluster.call_node(satellite, check._check_result, PrefillChunk(1, 0, 2, 3, 3, 0.0, 0, 4))
     return check
 
 
@@ -149,7 +165,7 @@ def test_other_or_used_unstarted_chunk_allows_no_earlier_start(
     tiny_model, monkeypatch, end_position, is_used
 ):
     cluster, (workers,) = start_pipeline(tiny_model, monkeypatch, BANDS)
-    with pytest.raises(PhysicsViolationError, match=r"before task 2 is complete .* ms too early"):
+    with pytest.raises(PhysicsViolationError, match=r"before task 3 is complete .* ms too early"):
         finish_chunk_on_arrival(cluster, workers[1], end_position, is_used)
 
 

@@ -52,10 +52,11 @@ def run_prompts(deployment, monkeypatch, impairments, depth, has_moves, take_loa
     ("impairments", "depth", "has_moves", "position_count"),
     [
         (None, 2, False, stop_lender.LOAN_POSITION_COUNT),
+        (None, 4, True, stop_lender.LOAN_POSITION_COUNT),
         (None, 1, True, stop_lender.LOAN_POSITION_COUNT),
         (Impairments(max_clock_skew_s=0.05), 2, True, 8),
     ],
-    ids=["standing", "moving", "skewed and full"],
+    ids=["standing", "deep", "moving", "skewed and full"],
 )
 def test_loans_give_the_results_of_the_interpreter(
     tiny_model, monkeypatch, impairments, depth, has_moves, position_count

@@ -40,7 +40,7 @@ def test_prompt_advances_by_one_chunk_per_stop_time(tiny_model, monkeypatch, set
     times = []
 
     def record_time(_network, destination, message):
-        if isinstance(message, PrefillChunk) and message.task == 3 * 3 - (workers[8] == workers[9]):
+        if isinstance(message, PrefillChunk) and message.task == 4 * 3 - (workers[11] == workers[12]):
             times.append(cluster.now)
         return True
 
@@ -51,7 +51,7 @@ def test_prompt_advances_by_one_chunk_per_stop_time(tiny_model, monkeypatch, set
     assert interval_s == pytest.approx(StopTime(cluster.context.costs, workers).get_interval(40, 1), rel=0.02)
 
 
-@pytest.mark.parametrize("depths", [(2,), (1, 2)])
+@pytest.mark.parametrize("depths", [(2,), (1, 2), (1, 2, 4)])
 def test_stops_that_all_move_lose_and_repeat_little(tiny_model, monkeypatch, depths):
     """Some chunks then find the new worker of their quarters without them."""
     cluster, pipelines = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)
@@ -64,18 +64,20 @@ def test_stops_that_all_move_lose_and_repeat_little(tiny_model, monkeypatch, dep
     assert count_jobs(chains) == 1 and len({plan.workers for plan in list_plans(chains)}) > 8
     assert any(chunk.return_count for chunk in chunks)
     assert all(plan.awaited_position < 0 for plan in list_plans(chains))
-    assert cluster.sum_statuses("prefill_pass_total", cluster.nodes.satellites) <= 200 * 8 * 1.05
+    assert (
+        cluster.sum_statuses("prefill_pass_total", cluster.nodes.satellites) <= 200 * 4 * max(depths) * 1.05
+    )
     ranges = [chunk for chunk in chunks if chunk.task == 0]
     assert len(ranges) < len(pipelines) and all(chunk.end_position == 400 for chunk in ranges)
 
 
-@pytest.mark.parametrize("depth", [1, 2])
+@pytest.mark.parametrize("depth", [1, 2, 4])
 def test_prompt_log_probabilities_need_the_last_layers_quarters(tiny_model, monkeypatch, depth):
     cluster, _ = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS, depth)
     chunks = record_messages(monkeypatch, PrefillChunk)
     sampling = SamplingOptions(top_logprob_count=1, returns_prompt_logprobs=True)
     open_stream(cluster, create_token_ids(20), 2, sampling=sampling).check_reply()
-    assert sum(chunk.end_position - chunk.position for chunk in chunks if chunk.task == 11) == 19
+    assert sum(chunk.end_position - chunk.position for chunk in chunks if chunk.task == 15) == 19
 
 
 def test_lost_chunk_is_sent_again_while_the_earlier_layers_still_report(tiny_model, monkeypatch):
@@ -83,7 +85,7 @@ def test_lost_chunk_is_sent_again_while_the_earlier_layers_still_report(tiny_mod
     reports, times = record_messages(monkeypatch, PrefillProgress), []
 
     def drop_first_attempt(_network, _destination, message):
-        is_chosen = isinstance(message, PrefillChunk) and (message.position, message.task) == (20, 7)
+        is_chosen = isinstance(message, PrefillChunk) and (message.position, message.task) == (20, 9)
         if is_chosen:
             times.append(cluster.now)
         return not is_chosen or len(times) > 1
@@ -101,7 +103,7 @@ def test_chunk_that_a_lost_stop_was_relaying_is_sent_again_before_the_silence(ti
     times = []
 
     def drop_first_attempt(_network, _destination, message):
-        is_chosen = isinstance(message, PrefillChunk) and (message.position, message.task) == (20, 2)
+        is_chosen = isinstance(message, PrefillChunk) and (message.position, message.task) == (20, 3)
         if is_chosen:
             times.append(cluster.now)
         return not is_chosen or len(times) > 1
@@ -109,7 +111,7 @@ def test_chunk_that_a_lost_stop_was_relaying_is_sent_again_before_the_silence(ti
     filter_messages(monkeypatch, drop_first_attempt)
     stream = open_stream(cluster, create_token_ids(121), 1)
     cluster.wait_until(lambda: times, 10)
-    lose_stops(cluster, pipelines, [7])
+    lose_stops(cluster, pipelines, [9])
     stream.check_reply()
     assert times[1] - times[0] < SILENCE_TIMEOUT_S / 2
 
@@ -122,7 +124,7 @@ def test_lost_frames_delay_no_prompt(tiny_model, monkeypatch):
     times = []
 
     def record_time(_network, _destination, message):
-        if isinstance(message, PrefillChunk) and message.task == 8:
+        if isinstance(message, PrefillChunk) and message.task == 11:
             times.append(cluster.now)
         return True
 
@@ -201,9 +203,9 @@ def test_lost_stop_repeats_no_chunk_for_a_later_layer_that_is_already_rebuilt(ti
     cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS)
     chains, stream = record_messages(monkeypatch, WorkerChain), open_stream(cluster, create_token_ids(801), 1)
     cluster.run_for(2)
-    lose_stops(cluster, pipelines, [7])
+    lose_stops(cluster, pipelines, [9])
     cluster.run_for(6)
-    lose_stops(cluster, pipelines, [3])
+    lose_stops(cluster, pipelines, [4])
     chunks = record_messages(monkeypatch, PrefillChunk)
     stream.check_reply()
     assert count_jobs(chains) == 1 and len(list_plans(chains)[-1].losses) == 2
@@ -252,7 +254,7 @@ def test_lost_stop_of_a_whole_layer_only_makes_the_rows_of_finished_positions(ti
 def test_late_last_report_of_a_dropped_stop_does_not_end_its_layers_rebuild(tiny_model, monkeypatch):
     chunks = record_messages(monkeypatch, PrefillChunk)
     cluster, stream, chains = start_with_one_stop_for_layer_2(tiny_model, monkeypatch, 101)
-    cluster.wait_until(lambda: any((chunk.end_position, chunk.task) == (100, 6) for chunk in chunks), 30)
+    cluster.wait_until(lambda: any((chunk.end_position, chunk.task) == (100, 8) for chunk in chunks), 30)
     delay_messages(monkeypatch, cluster, PrefillProgress, 0.6)
     report_worker_as_cut_off(cluster, get_owner(chains, 2))
     stream.check_reply()
@@ -267,11 +269,11 @@ def test_lost_earlier_owner_of_a_split_layer_costs_no_finished_position(tiny_mod
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream, workers = open_stream(cluster, create_token_ids(281), 1), pipelines[0]
     cluster.wait_until(lambda: any(report.row_count > 120 for report in reports), 30)
-    successor = find_unused_satellite(cluster, workers[7], workers)
-    pipelines.append((*workers[:7], successor, *workers[8:]))
+    successor = find_unused_satellite(cluster, workers[9], workers)
+    pipelines.append((*workers[:9], successor, successor, *workers[11:]))
     cluster.wait_until(lambda: get_owner(chains, 2) == successor, 2)
     cluster.run_for(copy_s)
-    isolate_worker(cluster, workers[7])
+    isolate_worker(cluster, workers[9])
     stream.check_reply()
     plan = list_plans(chains)[-1]
     assert plan.losses and count_jobs(chains) == 1

@@ -125,7 +125,7 @@ def test_last_report_of_a_dropped_worker_does_not_end_its_layers_rebuild(tiny_mo
     cluster = start_mesh(tiny_model, None, *BANDS)
     chunks, chains = record_messages(monkeypatch, PrefillChunk), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(101), 1)
-    cluster.wait_until(lambda: any(chunk.end_position == 100 and chunk.task > 3 + 1 for chunk in chunks), 30)
+    cluster.wait_until(lambda: any(chunk.end_position == 100 and chunk.task > 4 + 2 for chunk in chunks), 30)
     delay_messages(monkeypatch, cluster, PrefillProgress, 0.6)
     report_worker_as_cut_off(cluster, get_owner(chains, 2))
     stream.check_reply()
@@ -211,7 +211,7 @@ def test_lost_chunk_is_sent_again(tiny_model, monkeypatch, token_count, position
     def should_send(_network, _destination, message):
         if isinstance(message, WorkerChain):
             chains.append(message)
-        if isinstance(message, PrefillChunk) and message.position == position and message.task == 5:
+        if isinstance(message, PrefillChunk) and message.position == position and message.task == 7:
             attempts.append(message)
             return len(attempts) > 1
         return True

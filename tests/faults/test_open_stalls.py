@@ -65,7 +65,7 @@ def test_partitioned_members_are_replaced_as_workers(tiny_model, monkeypatch, re
     """They are not silent, and the wait for their band's review counts toward the progress timeout."""
     cluster, _, chains = start_prefill(tiny_model, monkeypatch, 121)
     monkeypatch.setattr(scheduler_host, "REVIEW_INTERVAL_S", review_interval_s)
-    partition_satellites(cluster, set(list_plans(chains)[-1].workers[: 3 * 2]))
+    partition_satellites(cluster, set(list_plans(chains)[-1].workers[: 4 * 2]))
     cluster.run_for(2)
     assert list_plans(chains)[-1].losses
 

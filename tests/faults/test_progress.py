@@ -18,6 +18,7 @@ from orbitmesh.station.lanes.lane_prober import LaneProber
 from tests.support.fault_simulation import DRAIN_TIMEOUT_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
+from tests.support.pipelines import disable_deepening
 
 LAYOUTS = ["lanes", "bands"]
 SLOW_BOARD = "board.gflops=1.5"
@@ -34,7 +35,8 @@ def partition_shell(cluster, plane, duration_s=None):
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_resumes_of_a_long_rebuild_are_refused_in_time_and_finish(tiny_model, layout):
+def test_resumes_of_a_long_rebuild_are_refused_in_time_and_finish(tiny_model, monkeypatch, layout):
+    disable_deepening(monkeypatch)  # Otherwise the rebuild ends before the second refusal.
     cluster = start_cluster(tiny_model, layout, SLOW_BOARD, "service.prefix_cache_s=0")
     stream = open_stream(cluster, create_token_ids(250), 8)
     stream.wait_for_tokens(2)

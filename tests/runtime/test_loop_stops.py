@@ -15,14 +15,14 @@ from tests.support.mesh_cluster import RELIABLE_LINKS
 
 CHUNK_COUNT = 16
 RUN_IDS = (1, 2)
-FIRST_TASK, END_TASK = 3, 6
+FIRST_TASK, END_TASK = 4, 8
 DURATION_S = 1.2
 
 
 def list_events(members):
     """Return (delay, sender, receiver, message). The first stop's output is relayed. Run 2 preempts."""
     first, source, second = members
-    workers = (*[source] * FIRST_TASK, first, second, second, *[source] * 6)
+    workers = (*[source] * FIRST_TASK, first, *[second] * 3, *[source] * 8)
     plan, random, events = PrefillPlan(1, workers, 1, PromptRank()), np.random.default_rng(0), []
     for run_id in RUN_IDS:
         request = HoldRows(run_id, 1, f"stream-{run_id}", "", (300,) * 20, 24, True, False, (), None, plan)

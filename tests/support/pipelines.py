@@ -30,6 +30,11 @@ def ignore_lane_rows(monkeypatch):
     monkeypatch.setattr(PrefillJob, "_add_lane_holders", lambda *_: None)
 
 
+def disable_deepening(monkeypatch):
+    """Keep two stops per layer at most, whatever a pipeline's backlog."""
+    monkeypatch.setattr("orbitmesh.station.bands.prefill.layout.MIN_DEEPENING_GAIN_S", float("inf"))
+
+
 def draw_workers(cluster, depth, random):
     """Return a valid pipeline of distinct satellites of the first two bands."""
     bands = cluster.initial_plan[:2]

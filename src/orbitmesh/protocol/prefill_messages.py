@@ -83,9 +83,10 @@ class PrefillChunk(LazyMessage):
     """With first_quarter, the quarters that a QUARTER_TASK adds. Both are 0 for other tasks."""
     return_count: int = 0
     """A QUARTER_TASK whose two workers have both moved may find the new one without its quarters. While this
-    is odd, it belongs to the worker of the layer's ATTENTION_TASK, which then holds them."""
+    is odd, it belongs to the worker of the layer's OUTPUT_TASK, which then holds them."""
     states: bytes = b""
-    """The hidden states. For a QUARTER_TASK, they are followed by the sums of the other quarters."""
+    """The hidden states. They are followed by as many bytes of head outputs for an OUTPUT_TASK, and by the
+    sums of the other quarters for a QUARTER_TASK."""
     rows: bytes = b""
     """For an ATTENTION_TASK, the positions' KV rows."""
 

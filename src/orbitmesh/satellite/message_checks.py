@@ -4,12 +4,13 @@ from collections.abc import Sequence
 from typing import Final
 
 from orbitmesh.placement.bands.group_model import DELAY_COUNT
-from orbitmesh.placement.bands.pipeline_shape import TASKS_PER_LAYER
+from orbitmesh.placement.bands.pipeline_shape import OUTPUT_TASK, TASKS_PER_LAYER, can_send_head_outputs
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.holder_messages import HoldRows
 from orbitmesh.protocol.kv_messages import Mirror, RowsRequest
 from orbitmesh.protocol.lane_messages import BackupRequest, ExpertRequest, Handoff, OpenRun
+from orbitmesh.protocol.prefill_messages import list_owners
 from orbitmesh.satellite.kv.kv_cache import StreamRows
 
 FIXED_BYTES: Final = 8
@@ -32,6 +33,7 @@ class MessageChecks:
         self.group_bytes: int = 2 * context.model.head_size * FLOAT_BYTES
         """The size of one head group in one KV row."""
         self.row_bytes: int = self.group_bytes * shape.head_group_count
+        self.can_send_head_outputs: bool = can_send_head_outputs(context.costs)
 
     def is_valid_open(self, request: OpenRun, stream: StreamRows | None) -> bool:
         is_valid_start = 0 <= (request.start_position or 0) < len(request.token_ids)
@@ -52,6 +54,10 @@ class MessageChecks:
             if plan is None
             else source_layers == layers
             and len(plan.workers) == TASKS_PER_LAYER * len(layers)
+            and (
+                self.can_send_head_outputs
+                or plan.workers[OUTPUT_TASK::TASKS_PER_LAYER] == list_owners(plan.workers)
+            )
             and plan.rank.weight > 0
             and len(plan.earlier_workers) in (0, len(layers))
             and plan.chunk_size > 0 <= plan.start_position

@@ -186,7 +186,7 @@ class StopCheck:
         known.plan_count = run.plan_count if is_sent else -1
         known.byte_count = max(known.byte_count, byte_count)
         quarters = [index for index in _QUARTERS if chunk.first_quarter <= index < chunk.end_quarter]
-        block_ids = [steps.get_quarter_block_id(chunk.task // 3, index) for index in quarters]
+        block_ids = [steps.get_quarter_block_id(chunk.task // 4, index) for index in quarters]
         if not known.quarters or all(self._inventory.get_block(key) is not None for key in block_ids):
             known.quarters = quarters
 
@@ -198,12 +198,12 @@ class StopCheck:
             self._record_chunk(message, is_sent=destination != self._environment.node_id)
         elif isinstance(message, PromptLogprobs):
             end_position = message.position + len(message.logprobs)
-            self._check_last_stop(message.run_id, message.position, end_position, 3 * last_layer + 3)
+            self._check_last_stop(message.run_id, message.position, end_position, 4 * last_layer + 4)
         elif isinstance(message, PrefillProgress) and message.row_count:
             run = self._get_run(message.run_id)
             position = run.positions.get(message.row_count)
             if position is not None and not run.is_scored:
-                self._check_last_stop(message.run_id, position, message.row_count, 3 * last_layer + 1)
+                self._check_last_stop(message.run_id, position, message.row_count, 4 * last_layer + 1)
 
     def _check_last_stop(self, run_id: int, position: int, end_position: int, task: int) -> None:
         """The last stop sends no chunk, so only those that it reports are checked."""
@@ -214,9 +214,9 @@ class StopCheck:
             run.checked_positions.add(position)
 
     def _check_size(self, result: PrefillChunk, task: int, byte_count: int) -> None:
-        """task needs the states, and also the keys and values or the sums of the other quarters."""
+        """task needs the states, and also the keys and values, the head outputs or the sums of quarters."""
         hidden_size, count = self._shape.hidden_size, result.end_position - result.position
-        width = hidden_size + (0, 2 * self._shape.kv_size, hidden_size)[task % 3]
+        width = hidden_size + (0, 2 * self._shape.kv_size, self._shape.query_size, hidden_size)[task % 4]
         expected_bytes = count * width * self._settings.activation_bytes
         if byte_count < expected_bytes:
             raise self._create_error(
@@ -262,25 +262,27 @@ class StopCheck:
         shape, count = self._shape, result.end_position - result.position
         hidden_size, duration_s, block_ids = shape.hidden_size, 0.0, []
         for task in range(first_task, result.task):
-            layer, kind = divmod(task, 3)
+            layer, kind = divmod(task, 4)
             if kind == 0:
                 duration_s += self._get_matrix_time(2 * hidden_size * shape.kv_size, count)
             elif kind == 1:
                 row_count = sum(range(result.position + 1, result.end_position + 1))
                 byte_count = row_count * 2 * shape.kv_size * self._settings.activation_bytes
-                duration_s += self._get_matrix_time(2 * hidden_size * shape.query_size, count)
+                duration_s += self._get_matrix_time(hidden_size * shape.query_size, count)
                 duration_s += self._get_time(4 * shape.query_size * row_count, byte_count)
+            elif kind == 2:
+                duration_s += self._get_matrix_time(hidden_size * shape.query_size, count)
                 left = range(result.first_quarter, result.end_quarter) if task + 1 == result.task else ()
                 quarters = [index for index in _QUARTERS if index not in left]
-            if kind < 2:
+            if kind < 3:
                 block_ids.append(steps.get_attention_block_id(layer))
-            if kind == 1 or (kind == 2 and task == first_task):
+            if kind == 2 or (kind == 3 and task == first_task):
                 expert_size = 3 * hidden_size * shape.expert_size * len(quarters) / len(_QUARTERS)
                 duration_s += self._get_matrix_time(hidden_size * shape.expert_count, count)
                 duration_s += self._get_matrix_time(shape.top_k * expert_size, count)
                 block_ids += [steps.get_quarter_block_id(layer, index) for index in quarters]
                 block_ids.append(steps.get_router_block_id(layer))
-        if result.task == 3 * shape.layer_count:
+        if result.task == 4 * shape.layer_count:
             duration_s += self._get_matrix_time(hidden_size * shape.vocabulary_size, count)
         return duration_s, block_ids
 

@@ -14,7 +14,7 @@ ChunkKey = tuple[int, int]
 
 def get_next_layer(task: int) -> int:
     """Return the layer of the first attention task from task on."""
-    return (task + 1) // TASKS_PER_LAYER
+    return (task + TASKS_PER_LAYER - ATTENTION_TASK - 1) // TASKS_PER_LAYER
 
 
 def get_attention_task(layer: int) -> int:
@@ -95,7 +95,7 @@ class PrefillRun:
         return end_task
 
     def find_ordinary_end_task(self, first_task: int, satellite: int) -> int:
-        limit, task = min(get_attention_task(get_next_layer(first_task)) + 2, self.end_task), first_task + 1
+        limit, task = min(TASKS_PER_LAYER * (get_next_layer(first_task) + 1), self.end_task), first_task + 1
         while task < limit and self.plan.workers[task] == satellite:
             task += 1
         return task

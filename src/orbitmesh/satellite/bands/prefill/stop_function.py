@@ -20,7 +20,13 @@ from orbitmesh.model.kernels.operations import (
 )
 from orbitmesh.model.kernels.simd import view_as_readonly
 from orbitmesh.model.steps import QUARTER_COUNT
-from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, QUARTER_TASK, ROWS_TASK, TASKS_PER_LAYER
+from orbitmesh.placement.bands.pipeline_shape import (
+    ATTENTION_TASK,
+    OUTPUT_TASK,
+    QUARTER_TASK,
+    ROWS_TASK,
+    TASKS_PER_LAYER,
+)
 from orbitmesh.pointers import allocate_stack, call_function, copy_memory, get_data_address, view_memory
 from orbitmesh.protocol.chunk_format import CHUNK_DTYPE, CHUNK_HEADER_BYTES
 
@@ -36,10 +42,13 @@ WORKER_DTYPE: Final = np.dtype(
         # Arrays are addresses.
         *[(name, np.int64) for name in ("parameters", "frequencies", "weights", "offsets", "block_masks")],
         ("layer_count", np.int64),
-        # The attention task has one quarter, and one more for each of these that exceeds the position.
+        # The output task has one quarter, and one more for each of these that exceeds the position.
         ("quarter_positions", np.int64, QUARTER_COUNT - 2),
         # The Work of one position, or of one KV row for the core.
-        *[(f"{name}_work", np.float64, 2) for name in ("rows", "attention", "core", "router", "expert")],
+        *[
+            (f"{name}_work", np.float64, 2)
+            for name in ("rows", "query", "core", "output", "router", "expert")
+        ],
         *[(name, np.float64) for name in ("flops_per_s", "memory_bytes_per_s", "link_interval_s")],
         # The full and the real size of one position's tensors.
         *[(name, np.int64) for name in ("full_state_bytes", "full_row_bytes", "state_bytes", "row_bytes")],
@@ -111,11 +120,35 @@ def _view_rows(model: Any, address: int, row_count: int) -> FloatArray:
     return rows
 
 
+@compile_inline
+def _view_head_outputs(worker: Any, chunk_address: int, row: int) -> FloatArray:
+    """Return those of one position in a chunk before an OUTPUT_TASK."""
+    chunk = view_chunk(chunk_address)
+    offset = CHUNK_HEADER_BYTES + (chunk.end_position - chunk.position + row) * worker.state_bytes
+    values: FloatArray = view_memory(
+        chunk_address + offset, _view_parameters(worker)[0].query_size, np.float32
+    )
+    return values
+
+
+@compile_kernel
+def _project_heads(worker_address: int, block: Block, head_outputs: FloatArray, state: FixedArray) -> bool:
+    """Add the output projection of one position to state."""
+    model, is_valid = _view_parameters(view_worker(worker_address))[0], True
+    for group in range(model.group_count):
+        is_valid &= add_group_output(model, block, head_outputs, group, state)
+    return is_valid
+
+
 @compile_kernel
 def _run_attention(
-    stop: Any, block: Block, states: FixedArray, position: int, rows_address: int, makes_only_rows: bool
+    stop: Any, block: Block, states: FixedArray, position: int, rows_address: int, last_kind: int
 ) -> bool:
-    """Write the positions' rows, and add their attention to states unless makes_only_rows."""
+    """Compute a layer's tasks up to last_kind, without the experts.
+
+    ROWS_TASK writes the positions' rows. ATTENTION_TASK also writes their head outputs to stop.output, and
+    OUTPUT_TASK instead adds the projection of those to states.
+    """
     worker = view_worker(stop.worker)
     parameters = _view_parameters(worker)
     model, is_valid = parameters[0], True
@@ -129,12 +162,13 @@ def _run_attention(
     for row in range(len(states)):
         state = view_as_readonly(states[row])
         arguments = (parameters, frequencies, block, state, position + row, rows, zero, model.group_count)
-        if makes_only_rows:
+        if last_kind == ROWS_TASK:
             project_groups(*arguments, values)
+        elif last_kind == ATTENTION_TASK:
+            attend_groups(*arguments, _view_head_outputs(worker, stop.output, row), stop.page_table)
         else:
             attend_groups(*arguments, values[: model.query_size], stop.page_table)
-            for group in range(model.group_count):
-                is_valid &= add_group_output(model, block, values[: model.query_size], group, states[row])
+            is_valid &= _project_heads(stop.worker, block, values[: model.query_size], states[row])
     return is_valid
 
 
@@ -182,24 +216,44 @@ def _run_rows_task(stop: Any, weights: Block, layer: int, states: FixedArray) ->
     if not address:
         output.row_bytes = len(states) * worker.row_bytes
         address = stop.output + CHUNK_HEADER_BYTES + output.state_bytes - output.position * worker.row_bytes
-    if not stop.rows or TASKS_PER_LAYER * layer + QUARTER_TASK == stop.run_end_task:
+    if not stop.rows or TASKS_PER_LAYER * layer + OUTPUT_TASK == stop.run_end_task:
         block = _get_block(worker, weights, layer, 0)
-        _run_attention(stop, block, states, output.position, address, np.bool_(True))  # type: ignore[arg-type]
+        _run_attention(stop, block, states, output.position, address, np.int64(ROWS_TASK))  # type: ignore[arg-type]
     return COMPUTED
 
 
 @compile_inline
 def _run_attention_task(stop: Any, weights: Block, layer: int, states: FixedArray) -> int:
-    """If the stop also has the QUARTER_TASK, this includes it."""
+    """If the stop also has the OUTPUT_TASK, the host computes its projection here."""
     worker, output, count = view_worker(stop.worker), view_chunk(stop.output), len(states)
     if not holds_blocks(worker, layer, ATTENTION_BLOCK):
         return MISSING_BLOCK
-    block = _get_block(worker, weights, layer, 0)
-    if not _run_attention(stop, block, states, output.position, stop.rows, np.bool_(False)):  # type: ignore[arg-type]
+    last_kind = min(stop.end_task - 1 - TASKS_PER_LAYER * layer, OUTPUT_TASK)
+    if last_kind == ATTENTION_TASK:
+        view_memory(stop.output + CHUNK_HEADER_BYTES + output.state_bytes, states.shape, np.int64)[:] = 0
+        output.state_bytes *= 2
+    if not _run_attention(
+        stop, _get_block(worker, weights, layer, 0), states, output.position, stop.rows, last_kind
+    ):
         return ATTENTION_OVERFLOW
     row_count = count * (output.position + (count + 1) / 2)
-    _charge_work(stop, count * worker.attention_work[0], worker.attention_work[1])
+    _charge_work(stop, count * worker.query_work[0], worker.query_work[1])
     _charge_work(stop, row_count * worker.core_work[0], row_count * worker.core_work[1])
+    return COMPUTED
+
+
+@compile_inline
+def _run_output_task(stop: Any, weights: Block, layer: int, states: FixedArray, address: int) -> int:
+    """address is the input chunk's. If the stop also has the QUARTER_TASK, this includes it."""
+    worker, output, count = view_worker(stop.worker), view_chunk(stop.output), len(states)
+    if view_chunk(address).task == TASKS_PER_LAYER * layer + OUTPUT_TASK:
+        if not holds_blocks(worker, layer, ATTENTION_BLOCK):
+            return MISSING_BLOCK
+        block = _get_block(worker, weights, layer, 0)
+        for row in range(count):
+            if not _project_heads(stop.worker, block, _view_head_outputs(worker, address, row), states[row]):
+                return ATTENTION_OVERFLOW
+    _charge_work(stop, count * worker.output_work[0], worker.output_work[1])
     first, end, totals = 0, QUARTER_COUNT, states
     if stop.end_task == TASKS_PER_LAYER * layer + QUARTER_TASK:
         own_count = 1
@@ -249,6 +303,8 @@ def _compute_stop(stop_address: int, address: int, dtype: Any) -> int:
             status = _run_rows_task(stop, weights, layer, states)
         elif kind == ATTENTION_TASK and task + 1 < stop.run_end_task:
             status = _run_attention_task(stop, weights, layer, states)
+        elif kind == OUTPUT_TASK:
+            status = _run_output_task(stop, weights, layer, states, address)
         elif kind == QUARTER_TASK and task == chunk.task:
             status = _run_quarter_task(stop, weights, layer, states, address)
         if status != COMPUTED:

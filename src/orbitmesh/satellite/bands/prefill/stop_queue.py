@@ -11,7 +11,12 @@ import numpy as np
 
 from orbitmesh.model.kernels.arithmetic import compile_inline, compile_kernel
 from orbitmesh.model.steps import QUARTER_COUNT
-from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, QUARTER_TASK, TASKS_PER_LAYER
+from orbitmesh.placement.bands.pipeline_shape import (
+    ATTENTION_TASK,
+    OUTPUT_TASK,
+    QUARTER_TASK,
+    TASKS_PER_LAYER,
+)
 from orbitmesh.pointers import call_function, copy_memory, view_memory
 from orbitmesh.protocol.chunk_format import CHUNK_HEADER_BYTES
 from orbitmesh.protocol.step_loan import CONTINUE, REJECT, STOP
@@ -107,7 +112,7 @@ def _is_ordinary(stop: Any, chunk: Any, size: int) -> bool:
         and chunk.position < chunk.end_position <= min(stop.position_count, stop.awaited_count - 1)
         and 0 <= chunk.yield_s <= MAX_YIELD_S
         and not chunk.return_count
-        and chunk.state_bytes == count * worker.state_bytes * (2 if kind == QUARTER_TASK else 1)
+        and chunk.state_bytes == count * worker.state_bytes * (2 if kind >= OUTPUT_TASK else 1)
         and chunk.row_bytes == (count * worker.row_bytes if kind == ATTENTION_TASK else 0)
         and size == CHUNK_HEADER_BYTES + chunk.state_bytes + chunk.row_bytes
     )

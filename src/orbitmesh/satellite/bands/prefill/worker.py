@@ -6,7 +6,12 @@ from itertools import pairwise
 from typing import Final
 
 from orbitmesh.model import steps
-from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, QUARTER_TASK, TASKS_PER_LAYER
+from orbitmesh.placement.bands.pipeline_shape import (
+    ATTENTION_TASK,
+    OUTPUT_TASK,
+    QUARTER_TASK,
+    TASKS_PER_LAYER,
+)
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.holder_messages import HolderAbsent
@@ -120,10 +125,11 @@ class PrefillWorker:
                 0 <= chunk.first_quarter < chunk.end_quarter <= steps.QUARTER_COUNT,
             )
         else:
-            state_count = count if chunk.task else 0
+            state_count = 2 * count if kind == OUTPUT_TASK else count if chunk.task else 0
             is_valid = chunk.first_quarter == chunk.end_quarter == chunk.return_count == 0
         return (
             is_valid
+            and (kind != OUTPUT_TASK or self._checks.can_send_head_outputs)
             and 0 <= chunk.position < chunk.end_position <= len(run.held.request.token_ids)
             and 0 <= chunk.task < run.end_task
             and 0 <= chunk.yield_s <= MAX_YIELD_S

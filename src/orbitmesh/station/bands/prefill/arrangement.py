@@ -56,7 +56,7 @@ def resize_pipelines(
     stop_count = len(depths.ring_stops[depths.full_depth][0][0])
     while True:
         smallest = min(pipelines, key=lambda item: item.depth, default=Pipeline(region, depths.full_depth))
-        if smallest.depth == depths.full_depth:
+        if smallest.depth >= depths.full_depth:
             ends = [0, *(starts[item] + stop_count for item in pipelines)]
             gaps = np.subtract([*(starts[item] for item in pipelines), len(spares[0])], ends)
             pipelines.insert(index := int(gaps.argmax()), smallest := Pipeline(region, 0))

@@ -63,7 +63,7 @@ def plan_holder_pipeline(
     shares[(boards.get_penalties(region) > 0) | (boards.idle_shares <= MIN_IDLE_SHARE)] = 0
     shares[list(requirements.full_satellites)] = 0
     layer_rings, count = cell.plans[0].layer_stage_indexes, requirements.prefill_count
-    rows_s, attention_s, quarter_s = TaskTimes(cell.context.costs).list_task_times(
+    rows_s, attention_s, output_s, quarter_s = TaskTimes(cell.context.costs).list_task_times(
         requirements.context_length - count // 2, 1
     )
     order = boards.get_delays(center).argsort(kind="stable")
@@ -76,12 +76,12 @@ def plan_holder_pipeline(
     if not (has_quarters and all(map(len, holders))):
         return None
     loads = _BoardLoads(boards, np.maximum(shares, 1e-9), count, len(layer_rings) // cell.ring_count)
-    owners = [loads.assign_task(holders[ring], attention_s, center) for ring in layer_rings]
+    owners = [loads.assign_task(holders[ring], attention_s + output_s, center) for ring in layer_rings]
     workers: list[int] = []
     for layer, (ring, owner) in enumerate(zip(layer_rings, owners, strict=True)):
         # The stop that adds a layer's other quarters also projects the next layer's K and V.
         starts_ring = not layer or layer_rings[layer - 1] != ring
         projector = loads.assign_task(nearby[ring], rows_s, owner) if starts_ring else workers[-1]
         helpers = nearby[ring][boards.has_whole_experts | (boards.kinds[nearby[ring]] != boards.kinds[owner])]
-        workers += [projector, owner, loads.assign_task(helpers, quarter_s + rows_s, owner)]
+        workers += [projector, owner, owner, loads.assign_task(helpers, quarter_s + rows_s, owner)]
     return HolderPipeline(tuple(workers), loads.get_duration())

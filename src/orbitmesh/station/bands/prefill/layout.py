@@ -17,6 +17,10 @@ QUEUE_STALL_SHARE = 0.05
 """A stall also lengthens the queue, and so counts as longer by this share of the pipeline's backlog."""
 SHIFT_FACTOR = 2.0
 """Busy pipelines shift once their replaced stops have added this multiple of that stall to their hops."""
+MIN_DEEPENING_GAIN_S = 2.0
+"""A pipeline exceeds the full depth only to save this much of its backlog, beyond the copy of its rows."""
+MIN_IDLE_PIPELINE_COUNT = 3
+"""It also needs this many idle pipelines in its region. It takes the spares of one or two of them."""
 
 
 class PipelineLayout:
@@ -52,7 +56,8 @@ class PipelineLayout:
         no_spares: Spares = ((),) * self._cell.ring_count
         spares = dict.fromkeys(sorted(required_regions), no_spares)
         spares |= self._boards.list_spares()
-        if spares == self._spares and all(pipeline.depth for pipeline in self.pipelines):
+        has_new_depth = self._follow_backlogs()
+        if spares == self._spares and not has_new_depth and all(item.depth for item in self.pipelines):
             return
         groups: dict[Region, list[Pipeline]] = {region: [] for region in spares}
         for pipeline in self.pipelines:
@@ -86,6 +91,29 @@ class PipelineLayout:
             else:
                 self._share_boards(others[0])
             self.pipelines += pinned + others
+
+    def _follow_backlogs(self) -> bool:
+        """Give a long backlog more stops per layer while others idle. Return whether a depth changed.
+
+        Such a pipeline returns to the full depth when its backlog ends, or when no other one is idle.
+        """
+        depths, has_changed = self._depths, False
+        idle_counts = Counter(
+            item.region for item in self.pipelines if item.depth >= depths.full_depth and not item.backlog_s
+        )
+        for pipeline in sorted(self.pipelines, key=lambda item: -item.backlog_s):
+            depth, region = pipeline.depth, pipeline.region
+            if depth > depths.full_depth and not (pipeline.backlog_s and idle_counts[region]):
+                pipeline.depth = depths.full_depth
+            elif depth == depths.full_depth and idle_counts[region] >= MIN_IDLE_PIPELINE_COUNT:
+                count = pipeline.backlog_s / depths.intervals[depth]
+                durations = {n: depths.get_duration(n, count) for n in range(depth, len(depths.shapes))}
+                best_depth = min(durations, key=durations.__getitem__)
+                if durations[depth] - durations[best_depth] > MIN_DEEPENING_GAIN_S + pipeline.copy_s:
+                    pipeline.depth = best_depth
+                    idle_counts[region] -= 1
+            has_changed |= pipeline.depth != depth
+        return has_changed
 
     def _pin_pipelines(self, pipelines: list[Pipeline], is_free: np.ndarray) -> list[Pipeline]:
         """Return those of pipelines that keep their stops, or get a replacement, and take these from is_free.

@@ -7,10 +7,11 @@ import numpy as np
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.pipeline_shape import (
     ATTENTION_TASK,
-    MAX_DEPTH,
+    STANDING_DEPTH,
     TASKS_PER_LAYER,
     PipelineShape,
     StopTime,
+    can_send_head_outputs,
     create_pipeline_shape,
 )
 from orbitmesh.protocol.prefill_messages import Workers
@@ -48,15 +49,13 @@ class PipelineDepths:
     def __init__(self, cell: Cell, has_whole_experts: bool) -> None:
         assert cell.context.group_model is not None
         self.hop_s = 2 * cell.context.group_model.get_hop_time()
-        rings, depths = cell.plans[0].layer_stage_indexes, range(MAX_DEPTH + 1)
+        max_depth = TASKS_PER_LAYER - (not can_send_head_outputs(cell.context.costs))
+        rings, depths = cell.plans[0].layer_stage_indexes, range(max_depth + 1)
         self.shapes = [create_pipeline_shape(rings, max(n, 1), has_whole_experts) for n in depths]
         stop_times = [StopTime(cell.context.costs, shape.task_stops) for shape in self.shapes]
         self.intervals = [stop_time.get_interval(0, 1) for stop_time in stop_times]
         self.full_depth = min(
-            depths[1:],
-            key=lambda n: (
-                TYPICAL_POSITION_COUNT * self.intervals[n] + self.hop_s * len(self.shapes[n].stop_rings)
-            ),
+            depths[1 : STANDING_DEPTH + 1], key=lambda n: self.get_duration(n, TYPICAL_POSITION_COUNT)
         )
         """On fast boards or slow links, a second stop per layer costs more than it saves."""
         self.stop_time = stop_times[self.full_depth]
@@ -66,6 +65,10 @@ class PipelineDepths:
             [_describe_ring(shape, ring) for ring in range(cell.ring_count)] for shape in self.shapes
         ]
         """Then by ring."""
+
+    def get_duration(self, depth: int, position_count: float) -> float:
+        """Return the part of a prompt's time that depends on depth: its stop times and its hops."""
+        return position_count * self.intervals[depth] + self.hop_s * len(self.shapes[depth].stop_rings)
 
     def list_stops(self, pipeline: Pipeline) -> IntArray:
         """Return the present satellite of each stop at the pipeline's depth, or -1."""

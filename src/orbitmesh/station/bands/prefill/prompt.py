@@ -6,7 +6,7 @@ import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
-from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_LAYER
+from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, OUTPUT_TASK, TASKS_PER_LAYER
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.protocol.tiers import is_prefill_urgent
 from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
@@ -117,10 +117,16 @@ class Prompt:
         workers = np.where(self._find_finished_tasks(penalties[holders] == 0), holders, workers)
         needs_room = (np.arange(len(workers)) % TASKS_PER_LAYER == ATTENTION_TASK) & (workers != holders)
         free_counts = self._cell.budget.count_fitting_layers(requirements)
-        for task in np.flatnonzero(needs_room | np.isin(workers, requirements.full_satellites)).tolist():
+        is_full = np.isin(workers, requirements.full_satellites)
+        is_full[OUTPUT_TASK::TASKS_PER_LAYER] &= np.diff(workers)[ATTENTION_TASK::TASKS_PER_LAYER] != 0
+        for task in np.flatnonzero(needs_room | is_full).tolist():
             if free_counts[workers[task]] <= 0:
                 holder = present[task] if present else -1
-                workers[task] = self._find_substitute(workers, task, holder, penalties, free_counts > 0)
+                # An owner's substitute also takes its OUTPUT_TASK, which saves a stop.
+                has_output = task % TASKS_PER_LAYER == ATTENTION_TASK and workers[task + 1] == workers[task]
+                workers[task : task + 1 + has_output] = self._find_substitute(
+                    workers, task, holder, penalties, free_counts > 0
+                )
             free_counts[workers[task]] -= needs_room[task]
         return tuple(workers.tolist())
 
