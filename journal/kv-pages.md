@@ -94,7 +94,48 @@ so the peers behind it stalled until their timeout of 2 s. In seed 8 that also r
 | 14, new | 5,000 | 16, 9.6 s | 16, 8.4 s |
 | 71, after its [miss on real processes](#on-real-processes) | 9 | Not run | 7, 21.7 s |
 
-Eight seeds in a row passed, and I took the 12 s for met. Seed 71 shows that it is not: see [the open bug](bugs/shared-prompt-burst.md).
+Eight seeds in a row passed, and I took the 12 s for met. Seed 71 shows that it is not: see [the bug](bugs/shared-prompt-burst.md).
+
+### Congested links and moving lanes
+
+**The floor** (calculated). A ring's rows take 3.15 s on one link, and a lane's two first passes 0.85 s more: 4.0 s, if no other copy shares a link of the tree. The suffixes take longer.
+In seed 71 the owners of four pipelines and the lanes' branches pulled 186 layers of rows from the source's eight satellites, which is 3.1 s on their 12 outward links. Even if the owners went first, they would need about 1 s.
+Then each pipeline has four prompts of 0.5 s and a latency of about 1.7 s, so the last token comes after about 5 s. A tree has about 45 links, so in nine of ten bursts one of them has failed.
+
+| Step, in seed 71 from 9 s | First tokens: median / last, s | Verdict |
+| --- | --- | --- |
+| Before | 13.5 / 21.7 | |
+| **A waiting lane pays for a move like a slot for its copy** | 9.3 / 11.5 | Chosen. Late holders then hardly occur, so they still do not join the tree |
+| The sender takes the first hop with the least queue and route length. **Another prompt on the holders counts twice** | 7.8 / 10.2 | Only the latter was kept, and it was not measured alone. Two prompts on the holders had taken 7.7 and 9.0 s, and one takes 4.2 s |
+| The same, with windows 24 chunks larger | 9.4 / 10.3 | Rejected. The lanes took the links from the owners |
+| **Instead, every hop treats a link with 16 queued packets as failed** | 7.3 / 8.2 | Chosen, for the copies of a tree only |
+| The same at 8 packets | 6.8 / 7.5 | Rejected. Seed 23 gave 8.6 s against 8.4, and a single copy would take detours |
+
+**I expected the queue at the sender, and it was at the second hop.** A source's routes of fewest hops merge into one column, whose link had about 140 queued packets for 5 s.
+Other bulk traffic keeps its route, because its detours would cross the links of more pairs, and the gain for `chat` was not measured.
+
+None of these seeds was used for tuning. The two runs of a row have the same seed and start.
+
+| Users, tokens | Seed: start, s | Last first token before, s | After |
+| --- | --- | --- | --- |
+| 16, 1,500 | 101: 15, 102: 640, 103: 1,290, 104: 2,215 | 18.6, 10.8, 10.9, 9.8 | 8.0, 9.5, 8.4, 7.8 |
+| 16, 1,500 | 105: 2,980, 106: 3,866, 107: 4,523, 108: 5,351 | 9.8, 13.0, 20.5, 10.8 | 9.6, 8.3, 7.6, 8.3 |
+| 16, 1,500 | 131: 9, 132: 5,600, 133: 3,150, 134: 1,950, 135: 480 | Not run | 7.7, 7.4, 7.0, 7.7, 7.3 |
+| 8, 1,500 | 114: 4,100 | 8.6 | 7.0 |
+| 32, 1,500 | 112: 1,730 | 14.9 | 8.9 |
+| 16, 3,000 | 115: 2,600 | 22.5 | 15.5 |
+| 16, 500 | 113: 3,300 | 10.8 | 4.8 |
+
+**A prefix of 500 tokens was slower than one of 1,500,** because a tree needed 768 rows: 13.7 s in seed 111, and 4.8 s with a tree. A lower limit for all would have changed most next turns of `chat`.
+The index tells the two apart: a next turn matches its source's last digest, and a system prompt an earlier one. Only the latter forms a tree from 256 rows.
+
+`next-turn` had identical times before and after (5.6, 5.3 and 5.3 s, seed 121). `chat-public-prefix` with 16 sessions on 72 satellites had first tokens of 4.2 / 27.0 s at p50 / p99 before and 4.4 / 26.4 s after, and the same p99 ITL.
+Five sessions of `chat` with turns of 400 tokens gave 9.3 / 12.1 s before and 9.3 / 12.0 s after, and no next turn counted as shared. Neither workload was compared at full load.
+On **real processes**, seed 71 gave 5.2 to 7.9 s and no wrong token, in one run at `time_scale` 2 on busy cores, with a p99 lateness of 61 ms.
+At `time_scale` 1, the maintainer measured a last first token of 11.0 s in seed 96 on a quiet host, and **14.5 s** in seed 95, with 7.5 cores of steal and a lateness of 82 ms (a255b77a).
+Seed 96 takes 8.5 s in the simulator, so the host probably costs seconds. I did not find where: a late satellite narrows its window to one chunk, and the interpreter routes each detour.
+
+**The goal of 5 s is not met at 1,500 tokens.** The owners have their rows after 3 to 4 s, and the prompts then queue in four pipelines. It needs the rows in place before the users come, as for a [public prefix](prefix-spread.md).
 
 ## A short suffix on the holders
 
