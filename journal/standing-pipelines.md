@@ -66,7 +66,8 @@ A pipeline deepens if three others are idle and that saves 2 s, which takes abou
 | The main job in `scheduler_model`, seed 311, 100 to 200 s: first token p50 / p90 / p99, s | 2.8 / 6.0 / 11.7 | 2.8 / 5.0 / 11.3 |
 | The same, 200 to 300 s | 2.8 / 5.2 / 11.0 | 2.8 / 4.8 / 9.4 |
 
-- The main job changed a depth 3 times in that run, so its differences are noise. It gains nothing, because its pipelines are rarely idle. Nothing was measured on real processes.
+- The main job changed a depth 3 times in that run, so its differences are noise. It gains nothing, because its pipelines are rarely idle.
+- On real processes, the 2,000 tokens took 22.1 s (seed 305, one host-limited run). The main job and `--sessions 50` were not measured there with this change.
 - The ordinary fault seeds have few long prompts. We ran 16 seeds with two sessions, prompts of about 500 tokens and 10 planes. Ten lost a stop of a deep pipeline, 40 times in all, and none failed.
 - Head outputs travel in the size of a hidden state. A model whose queries are wider than that, such as Qwen3-30B-A3B, gets at most three stops.
 - From about position 2,000, the core makes the attention stop the slowest again.
