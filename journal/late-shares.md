@@ -40,6 +40,18 @@ and the next 200 ms almost twice. The first part had these messages:
 
 The second part is the new routes and prefill plans. 472 of the stations' 826 placements were repeats that awaited their confirmation, but those cost almost nothing.
 
+## On real processes
+
+`strip` with pairs across the planes and 24 sessions of `chat`, with and without the change of the wait loop, both at the same time. Every token was right, and each run has about 2,000:
+
+| Host | Seeds | Without: ITL p90 / p99 (ms) | With |
+| --- | --- | --- | --- |
+| 30% of the processes are stopped for 30 ms about once a second | 88, 89, 90 | 527 / 547, 534 / 555, 535 / 549 | 522 / 542, 527 / 545, 524 / 544 |
+| On time, with a p99 lateness of 2 to 4 ms | 85, 86, 87 | 521 / 544, 521 / 531, 520 / 537 | 521 / 537, 521 / 528, 520 / 541 |
+
+The main job ran once before and after both changes, on two quiet machines with seed 92: 517 / 552 / 594 ms at p50 / p99 / p99.9 (61c5795), against 516 / 551 / 579 (a255b77a, which has other changes too).
+I had expected 5 to 10 ms of p99. A quiet host is rarely late, so the gain is for a busy one.
+
 ## Not built
 
 | Option | Why not |

@@ -318,7 +318,7 @@ and over the whole run it had a p99 of 661 ms and a p99.9 of 825. So the table h
 
 ## What the slowest 1% is after the faster steps
 
-On real processes, most of it was [the host's lateness at snapshots](late-shares.md). Without a host, the main job had a p99 of 541 ms, and its level one of 530 (simulated at 61c5795, a ramp of 50 s, 25,000 gaps from 45 to 86 s, one seed).
+On a busy machine, most of it was [the host's lateness at snapshots](late-shares.md). On a quiet one it is not. Without a host, the main job had a p99 of 541 ms, and its level one of 530 (simulated at 61c5795, a ramp of 50 s, 25,000 gaps from 45 to 86 s, one seed).
 Changes of group within 1.3 s of a snapshot were 54% of its slowest 1%, and undisturbed tokens of slow lanes 39%. The excess of such a change, at p50 / p90:
 
 | Columns moved, summed over the rings | At a snapshot | With a slide | At other times (ms) |
