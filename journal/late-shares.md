@@ -36,7 +36,7 @@ and the next 200 ms almost twice. The first part had these messages:
 | --- | --- | --- |
 | Notices to neighbors | 1,033, each an entry of the interpreter | Only for a link between a band's rings, and only within the ring: about 190 (calculated) |
 | Link reports | 520, of which about 150 were repeats, because two intervals equal a snapshot | Each satellite repeats up to a fifth earlier, by its id |
-| The choice of a report's station | 12 downlinks per report, and 14% of that profile | It is kept for 120 s, unless a station times out or has no route |
+| The choice of a report's station | 12 downlinks per report, and 14% of that profile | None. Keeping the choice for 120 s gave a gap of 4.2 s in `test_two_killed_satellites_cause_no_refusal_and_no_long_gap`, by a mechanism that I did not trace |
 
 The second part is the new routes and prefill plans. 472 of the stations' 826 placements were repeats that awaited their confirmation, but those cost almost nothing.
 

@@ -25,8 +25,6 @@ STATION_BACKOFF_S: Final = 30.0
 """A station that has not acknowledged a report is the last choice for this long."""
 RETRY_STATION_COUNT: Final = 3
 """After a timeout, a report of a silence goes to this many stations, because several may be lost too."""
-STATION_CHOICE_S: Final = 120.0
-"""The nearest station is searched again after this time, in which a route's delay changes by about 3 ms."""
 REPEAT_SPREAD: Final = 0.2
 """Repeats are early by up to this share of their interval, so that those of one snapshot are spread."""
 
@@ -51,8 +49,6 @@ class LinkReporter:
         self._timeout_s = ACKNOWLEDGEMENT_TIMEOUT_S
         self._timeout_times: dict[int, float] = {}
         """By station, when it last failed to acknowledge a report."""
-        self._stations: list[int] = []
-        self._choice_time = -math.inf
         self._notices: dict[int, tuple[int, ...]] = {}
         """By neighbor, the failed_neighbors of its last LinkNotice."""
         self._timer: Cancellable | None = None
@@ -115,14 +111,10 @@ class LinkReporter:
                 self._network.send(neighbor, LinkNotice(failed))
 
     def _rank_stations(self, now: float) -> list[int]:
-        """Return first the nearest without a recent timeout. Comparing all costs more than the report."""
-        get_delay = self._network.get_route_delay
+        """Return first the nearest without a recent timeout."""
+        get_delay, stations = self._network.get_route_delay, self._context.nodes.stations
         times = {key: time for key, time in self._timeout_times.items() if now < time + STATION_BACKOFF_S}
-        if times or now >= self._choice_time + STATION_CHOICE_S or get_delay(self._stations[0]) == math.inf:
-            stations = self._context.nodes.stations
-            self._stations = sorted(stations, key=lambda key: (times.get(key, -math.inf), get_delay(key)))
-            self._choice_time = -math.inf if times else now
-        return self._stations
+        return sorted(stations, key=lambda key: (times.get(key, -math.inf), get_delay(key)))
 
     def _handle_timeout(self, stations: list[int]) -> None:
         self._timeout_times.update(dict.fromkeys(stations, self._environment.now))
