@@ -115,11 +115,15 @@ def test_lost_stop_is_replaced_at_once_and_no_other_moves(tiny_model):
         workers = new_workers
 
 
-@pytest.mark.parametrize(("position_count", "expected_count"), [(40, 0), (600, 1)])
+@pytest.mark.parametrize(
+    ("position_count", "may_deepen", "expected_count"), [(40, True, 0), (600, False, 1), (600, True, 1)]
+)
 def test_prompt_changes_to_an_idle_pipeline_once_and_only_for_a_large_gain(
-    tiny_model, monkeypatch, position_count, expected_count
+    tiny_model, monkeypatch, position_count, may_deepen, expected_count
 ):
-    disable_deepening(monkeypatch)  # A change of depth also changes workers.
+    """Each prompt's workers also change once if its pipeline deepens."""
+    if not may_deepen:
+        disable_deepening(monkeypatch)
     driver, streams = SchedulerDriver(tiny_model), [create_prompt(key, position_count) for key in range(2)]
     view = driver.scheduler.view
     suspects = tuple(set(driver.cluster.nodes.satellites) - set(view.members[0].ravel().tolist()))
@@ -128,7 +132,10 @@ def test_prompt_changes_to_an_idle_pipeline_once_and_only_for_a_large_gain(
     driver.cluster.run_for(REPORT_LIFETIME_S)
     view.refresh_links(driver.cluster.now)
     history += [list_workers(driver, streams) for _ in range(8)]
-    assert sum(a != b for pair in pairwise(history) for a, b in zip(*pair, strict=True)) == expected_count
+    changes = [(a, b) for pair in pairwise(history) for a, b in zip(*pair, strict=True) if a != b]
+    deepening_count = sum(len(set(b)) > len(set(a)) for a, b in changes)
+    assert deepening_count == (len(streams) if may_deepen and expected_count else 0)
+    assert len(changes) - deepening_count == expected_count
 
 
 def test_finished_layer_keeps_a_worker_whose_stop_moves(tiny_model):

@@ -235,9 +235,13 @@ def start_with_one_stop_for_layer_2(checkpoint, monkeypatch, token_count, *setti
     return cluster, open_stream(cluster, create_token_ids(token_count), 1), chains
 
 
-def test_lost_stop_of_a_whole_layer_only_makes_the_rows_of_finished_positions(tiny_model, monkeypatch):
+@pytest.mark.parametrize("copies_lane_rows", [False, True])
+def test_lost_stop_of_a_whole_layer_only_makes_the_rows_of_finished_positions(
+    tiny_model, monkeypatch, copies_lane_rows
+):
     """The whole layer would take over 9 s for them."""
-    ignore_lane_rows(monkeypatch)
+    if not copies_lane_rows:
+        ignore_lane_rows(monkeypatch)
     reports = record_messages(monkeypatch, PrefillProgress)
     cluster, stream, chains = start_with_one_stop_for_layer_2(
         tiny_model, monkeypatch, 121, "board.gflops=1.8"
@@ -247,7 +251,8 @@ def test_lost_stop_of_a_whole_layer_only_makes_the_rows_of_finished_positions(ti
     earlier_nodes = cluster.get_status()["nodes"]
     stream.check_reply()
     owner = get_owner(chains, 2)
-    assert 120 * 0.036 < cluster.get_status()["nodes"][owner]["busy_s"] - earlier_nodes[owner]["busy_s"] < 9
+    busy_s = cluster.get_status()["nodes"][owner]["busy_s"] - earlier_nodes[owner]["busy_s"]
+    assert (0 if copies_lane_rows else 120 * 0.036) < busy_s < 9
     assert count_jobs(chains) == 1
 
 
@@ -263,8 +268,12 @@ def test_late_last_report_of_a_dropped_stop_does_not_end_its_layers_rebuild(tiny
 
 
 @pytest.mark.parametrize("copy_s", [0, 0.5])
-def test_lost_earlier_owner_of_a_split_layer_costs_no_finished_position(tiny_model, monkeypatch, copy_s):
-    ignore_lane_rows(monkeypatch)
+@pytest.mark.parametrize("copies_lane_rows", [False, True])
+def test_lost_earlier_owner_of_a_split_layer_costs_no_finished_position(
+    tiny_model, monkeypatch, copy_s, copies_lane_rows
+):
+    if not copies_lane_rows:
+        ignore_lane_rows(monkeypatch)
     cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS)
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream, workers = open_stream(cluster, create_token_ids(281), 1), pipelines[0]

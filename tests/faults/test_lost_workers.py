@@ -96,9 +96,11 @@ def test_lost_layer_that_an_earlier_worker_finished_needs_no_restart(stand_in, m
     assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
 
 
-def test_lost_layer_precedes_other_prompts_on_its_new_worker(tiny_model, monkeypatch):
+@pytest.mark.parametrize("copies_lane_rows", [False, True])
+def test_lost_layer_precedes_other_prompts_on_its_new_worker(tiny_model, monkeypatch, copies_lane_rows):
     """With a third of that board, its 100 finished positions would take over 8.5 s."""
-    ignore_lane_rows(monkeypatch)
+    if not copies_lane_rows:
+        ignore_lane_rows(monkeypatch)
     cluster = start_mesh(tiny_model, None, *BANDS)
     reports, pipelines = record_messages(monkeypatch, PrefillProgress), []
 
@@ -157,9 +159,13 @@ def test_only_a_holders_last_report_ends_a_layers_rebuild(tiny_model, monkeypatc
 
 
 @pytest.mark.parametrize("copy_s", [0, 0.5])
-def test_lost_earlier_worker_costs_only_the_rows_that_were_not_copied(tiny_model, monkeypatch, copy_s):
+@pytest.mark.parametrize("copies_lane_rows", [False, True])
+def test_lost_earlier_worker_costs_only_the_rows_that_were_not_copied(
+    tiny_model, monkeypatch, copy_s, copies_lane_rows
+):
     """The owner also makes the layer's rows, so no other worker can send them again."""
-    ignore_lane_rows(monkeypatch)
+    if not copies_lane_rows:
+        ignore_lane_rows(monkeypatch)
     cluster, moves = start_mesh(tiny_model, None, *BANDS), []
     override_workers(
         monkeypatch,
@@ -221,9 +227,11 @@ def test_lost_chunk_is_sent_again(tiny_model, monkeypatch, token_count, position
     assert len(attempts) == 2 and count_jobs(chains) == 1
 
 
-def test_lost_layer_computes_only_the_rows_of_finished_positions(tiny_model, monkeypatch):
+@pytest.mark.parametrize("copies_lane_rows", [False, True])
+def test_lost_layer_computes_only_the_rows_of_finished_positions(tiny_model, monkeypatch, copies_lane_rows):
     """The whole layer would take over 9 s for them."""
-    ignore_lane_rows(monkeypatch)
+    if not copies_lane_rows:
+        ignore_lane_rows(monkeypatch)
     cluster = start_mesh(tiny_model, None, *BANDS, "board.gflops=1.8")
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(121), 1)
@@ -233,9 +241,11 @@ def test_lost_layer_computes_only_the_rows_of_finished_positions(tiny_model, mon
     assert count_jobs(chains) == 1
 
 
-def test_layer_after_a_rebuilt_one_can_be_lost_too(tiny_model, monkeypatch):
+@pytest.mark.parametrize("copies_lane_rows", [False, True])
+def test_layer_after_a_rebuilt_one_can_be_lost_too(tiny_model, monkeypatch, copies_lane_rows):
     """Its input is the part of the first rebuild that was deferred."""
-    ignore_lane_rows(monkeypatch)
+    if not copies_lane_rows:
+        ignore_lane_rows(monkeypatch)
     cluster = start_mesh(tiny_model, None, *BANDS)
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(301), 1)

@@ -34,11 +34,18 @@ def partition_shell(cluster, plane, duration_s=None):
     cluster.inject_fault(Fault(action="cut", links=links, duration_s=duration_s))
 
 
-@pytest.mark.parametrize("layout", LAYOUTS)
-def test_resumes_of_a_long_rebuild_are_refused_in_time_and_finish(tiny_model, monkeypatch, layout):
-    disable_deepening(monkeypatch)  # Otherwise the rebuild ends before the second refusal.
+@pytest.mark.parametrize(
+    ("layout", "token_count", "may_deepen"),
+    [("lanes", 250, True), ("bands", 250, False), ("bands", 350, True)],
+)
+def test_resumes_of_a_long_rebuild_are_refused_in_time_and_finish(
+    tiny_model, monkeypatch, layout, token_count, may_deepen
+):
+    """With four stops per layer, a rebuild of 250 tokens would end before the second refusal."""
+    if not may_deepen:
+        disable_deepening(monkeypatch)
     cluster = start_cluster(tiny_model, layout, SLOW_BOARD, "service.prefix_cache_s=0")
-    stream = open_stream(cluster, create_token_ids(250), 8)
+    stream = open_stream(cluster, create_token_ids(token_count), 8)
     stream.wait_for_tokens(2)
     stream.disconnect()
     cluster.inject("kill", cluster.nodes.satellites, 0.1)

@@ -43,9 +43,9 @@ def test_hold_time_doubles_after_a_failed_trial_and_is_reset_by_a_long_calm():
     assert indexes == [*range(2, 32), *range(42, 102), *range(602, 632)]
 
 
-def start_hosts(checkpoint):
+def start_hosts(checkpoint, check_pieces=True):
     """Return a cluster with six decoding streams, and its hosts' satellites by their share of the streams."""
-    cluster = start_mesh(checkpoint, None, *STRIP_SHELL, *RINGS, check_pieces=False)
+    cluster = start_mesh(checkpoint, None, *STRIP_SHELL, *RINGS, check_pieces=check_pieces)
     streams = [open_stream(cluster, create_token_ids(2, seed), 2000, seed % 3) for seed in range(6)]
     cluster.wait_until(lambda: all(stream.tokens for stream in streams), 10)
     groups = [
@@ -57,7 +57,7 @@ def start_hosts(checkpoint):
 
 
 def test_starved_host_counts_as_lost_until_its_next_trial(tiny_model, monkeypatch):
-    cluster, streams, groups = start_hosts(tiny_model)
+    cluster, streams, groups = start_hosts(tiny_model, check_pieces=False)
     host, messages = HostCpus(cluster, groups[:1]).hosts[0], record_messages(monkeypatch, Placements)
     cluster.run_for(1)
     host.core_count = 0.5 * host.cpu_time_s
