@@ -349,35 +349,55 @@ That replacement allows either outcome, so only the case without a calm still re
 A fourth test failed after 857b60c, which seats no stream beyond the slots of the scheduled links, except priority ones.
 `test_every_prompt_has_a_valid_pipeline_while_lanes_take_all_spares_and_return_them` needs 31 streams on 28 such slots, so its last four now have that tier. Its counts and assertions are unchanged.
 
-The lead, who wrote none of them, then read these three changes and 7c51854, and accepts all but one without reserve. **The backlog's replacement is weaker in one respect:** no test now requires a refusal after a short calm.
+A maintainer who wrote none of them then read these three changes and 7c51854, and accepts all but one without reserve. **The backlog's replacement is weaker in one respect:** no test now requires a refusal after a short calm.
 One attempt to restore that, with a tenth prompt, failed: the request was still admitted. The tenth was itself refused, and so added no backlog.
 `test_prefill_backlog_refuses_a_prompt_after_a_short_calm` now requires the refusal again, with the former faults and times, and nine prompts of 1,600 tokens instead of 1,500.
-Like the former test, it fails with an average over 15 updates (run). Without the lateness it requires that the request is admitted. Nobody but its author has read it.
+Like the former test, it fails with an average over 15 updates (run). Without the lateness it requires that the request is admitted.
 
 ## Bands that can serve nothing
 
 `test_bands_admit_nothing_if_a_token_needs_more_link_time_than_the_gap_timeout` and `test_refusal_of_an_idle_cluster_names_the_link_rate` required that such a cluster refuses a request and names the link rate.
-It [no longer starts](bugs/311-admission-limits.md#a-token-that-needs-most-of-the-gap-timeout-open). One test with the same scenario requires that, and the same name in the error. Nobody but its author has read this change.
+It [no longer starts](bugs/311-admission-limits.md#a-token-that-needs-most-of-the-gap-timeout-open). One test with the same scenario requires that, and the same name in the error.
 
 ## The audit's check of `DELETE`
 
 `check_deletion` reported a replay of 100 saved tokens as new, because it took 4.6 s. It now counts only tokens that no connection had received within 10 s of the `DELETE`.
-A new planted defect, a further token in every reading, is reported. Nobody but its author has read this change.
+A new planted defect, a further token in every reading, is reported.
 
 ## Lost layers whose rows the lane has
 
 The new owner of a lost layer now [copies the rows that the lane has](bugs/303-long-runs.md#with-the-standing-pipelines). `test_lost_stop_of_a_whole_layer_only_makes_the_rows_of_finished_positions` then failed its *lower* limit
 on that owner's board time, and seven other tests of a layer's rebuild passed with less to rebuild. All eight now call `ignore_lane_rows`, which restores their former conditions. No limit, seed or assertion changed.
-Nobody but its author has read this change.
 
 ## A repeat and a change of one instant
 
 Repeats of link reports are now [spread](late-shares.md#the-work-of-a-snapshot), so `test_repeated_report_does_not_replace_a_change_of_the_same_instant` no longer reached its race, and failed the assertion that it had.
-It now sets the spread to 0. No assertion changed. Nobody but its author has read this change.
+It now sets the spread to 0. No assertion changed.
 
 ## Four tasks per layer
 
 A layer's [fourth task](standing-pipelines.md#four-stops-per-layer-for-a-long-backlog) renumbered the tasks that the tests of stops name. Each number still names the same step of the same layer.
 
 `test_resumes_of_a_long_rebuild_are_refused_in_time_and_finish[bands]` failed its *lower* limit of 16 s, because the rebuild now took 13.5 s. `test_prompt_changes_to_an_idle_pipeline_once_and_only_for_a_large_gain`
-counted a change of depth as a change of pipeline. Both now call `disable_deepening`, which restores their former conditions. No limit, seed or assertion changed. Nobody but its author has read this change.
+counted a change of depth as a change of pipeline. Both now call `disable_deepening`, which restores their former conditions. No limit, seed or assertion changed.
+
+## Review of the changes from 61c5795 to b6ef2348
+
+An independent reviewer read the changes to existing tests and checkers in that range, and wrote none of them. No test file was deleted. The 13 cases on bands that called `ignore_lane_rows` or `disable_deepening` were also run without those calls.
+Three failed, for the reasons given above, and none through a defect of the product.
+
+| Change | Verdict |
+| --- | --- |
+| Eight tests call `ignore_lane_rows` | **They no longer guarded the default path.** Six now run on both paths, with the same faults and limits. Only the lower limit on a board's time is 0 if the rows are copied. The other two, on repeated chunks and on the entrance's pace, test the recomputation itself. They passed on the default path (run), which CI does not repeat |
+| `test_resumes_of_a_long_rebuild_...` calls `disable_deepening` | **It no longer guarded the default path.** A new case has deep pipelines, 350 tokens and the same limits |
+| `test_prompt_changes_to_an_idle_pipeline_...` calls it too | **The same.** With deep pipelines it now requires one change of pipeline, and one of depth for each prompt |
+| Two new tests of slow hosts had no piece check | No existing test lost it. One of the two has it now. The other needs `HostCpus`, which cannot run with it, so the steps on a starved simulated host are not checked |
+| The refusal after a short calm | As strict as the former test, and it has a control without lateness (both run) |
+| A refused start replaces two tests of slow links | As strict: the same scenario, and the same setting in the error. The cluster that they tested can no longer exist |
+| `test_wait_and_request_rate` | As strict. Its cases and limits are unchanged, and the count of streams comes from claims, as in the product. A new test checks that count |
+| `REPEAT_SPREAD` is 0 in the test of one instant | As strict. It forces a race that the spread only makes rare, and still asserts that the race occurred |
+| Four tasks per layer | Each renumbered task names the same step. The limit on passes is the same for the former depths |
+| `check_deletion` | The former check was wrong. The new one omits only tokens that some connection had within 10 s of the `DELETE`, which cannot be new after that time |
+| `lowest_output_share` ends at the next fault (a3a53ef4) | The former figure was wrong: it charged a kill's loss to the earlier pause. **It is weaker in one respect,** which no test restores. Each fault is compared with the minute before it, so two lasting losses of 15% now both pass the limit of 80% in `benchmarks.lost_host` |
+| The audit's other changes | The schedule and the distributions of `short` are unchanged, but a seed draws other chats and the sessions have API keys. A fault now ends later by the duration of its admin request, and broken connections are excused until the killed processes have exited. Survivors still fail `process_exit`. The summary status still lists every stopped node. `continuation` omits `flex` streams, which it never had |
+| The rest | New cases, new fields in records, and two expected failures that now pass |

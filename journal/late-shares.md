@@ -27,6 +27,13 @@ A lent pass holds the board, so no other event of its satellite changes when its
 
 No simulated time changes. In `test_late_shares.py`, a stall of 20 ms inside a stage now ends the stage at the time of an undisturbed one.
 
+**Independent review of 69104b82 against the physics** (read, not run): no violation found. A step may be timed from its scheduled arrival, and the loop runs no event before its real time.
+
+- Every frame and burst enters the link's history, so an inserted burst overlaps none. Frames that were relayed during the stall did not wait for that burst, as they might have on a punctual host. The schedule is still one that the node may choose.
+- The pass cannot start before it last got the board. Each share keeps its own arrival time, so the middle member of three still waits for the later one. Rows that arrive meanwhile are used only through the interpreter, at the node's time.
+- A process that is stopped for under 0.5 s counts as late, as before, so the pass also catches up after such a `pause` fault.
+- The simulator has no late shares, so its piece check does not cover this path. The tests cover a pair and the link, and no group of three.
+
 ## The work of a snapshot
 
 A token whose stage ends during the burst, or whose report is on its way down, is still late. So the burst itself must be short. In the simulated main job, the 30 ms after a snapshot took three to four times the usual CPU,

@@ -187,6 +187,9 @@ With the `openai` package, on real processes of `small` with 4 layers and slow b
 | The prompt on its own lane | Its four boards need 5 s for 23 positions (calculated) |
 | An own pipeline of one stop per layer on the spares | Standing ones of that depth took 2.1 s, against 2.25 s. Concurrent prompts would share the same few boards |
 
+**Independent review of 5b2c131d against the physics** (read, not run): no violation found. An urgent chunk starts only after the pass's committed work, and the pass resumes no earlier than the board's return.
+Neither loses a charge, and the tests of preemption run with the simulator's checks of pieces and stops.
+
 ## Flex on `lumara`
 
 Flex streams start while the fleet is under half full, as during the ramp of `chat`. They then kept their seats until no other was free, but the boards of free seats are the pipelines.

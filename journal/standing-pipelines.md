@@ -72,6 +72,9 @@ A pipeline deepens if three others are idle and that saves 2 s, which takes abou
 - Head outputs travel in the size of a hidden state. A model whose queries are wider than that, such as Qwen3-30B-A3B, gets at most three stops.
 - From about position 2,000, the core makes the attention stop the slowest again.
 
+**Independent review of 4ca54a87 against the physics** (read, not run): no violation found. The query and output projections are charged 2h² each, on the board that holds the block and runs the task.
+Head outputs travel as a further 8 KiB per position. The simulator's check derives both by itself, and tests show that it catches a short charge of either projection and uncharged head outputs.
+
 ## The entrance
 
 The first stop admits one chunk per stop time, and only when its previous one has left the board. Its order has four rules:

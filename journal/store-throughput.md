@@ -164,7 +164,7 @@ grpclib, h2 and their tasks took about 45% of a station's CPU in this benchmark.
 | grpclib | 2.92, 2.65, 2.67 | 3.77, 3.83, 4.17 |
 | Our own | 1.61, 1.37, 1.57 | 3.60, 3.03, 3.57 |
 
-Wrong guess, earlier: that it would save only the parsing. The lead removed it all the same, because the project leaves what is not particular to it, such as a protocol, to maintained libraries.
+Wrong guess, earlier: that it would save only the parsing. We removed it all the same, because the project leaves what is not particular to it, such as a protocol, to maintained libraries.
 
 ### Level memory
 

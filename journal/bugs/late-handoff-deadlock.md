@@ -15,3 +15,6 @@ That was not enough for the middle member of three, whose neighbors can be a lay
 
 **Test.** `test_late_handoffs.py` delays one copy on the model of 32 layers, and the stream ended with `generation_stalled` without the fix. The real runs logged no messages, so that this caused their restarts is inferred:
 it explains the time, the two streams, the missing link failures and the late host.
+
+**Independent review of 08679b5e and 55c8c666 against the physics** (read, not run): no violation found. The pass continues from its layer's input, which exists once the previous step's work has ended and its shares have arrived.
+That state travels in a charged handoff. The layer's steps are charged again, after the board's committed work.
