@@ -399,5 +399,5 @@ Three failed, for the reasons given above, and none through a defect of the prod
 | Four tasks per layer | Each renumbered task names the same step. The limit on passes is the same for the former depths |
 | `check_deletion` | The former check was wrong. The new one omits only tokens that some connection had within 10 s of the `DELETE`, which cannot be new after that time |
 | `lowest_output_share` ends at the next fault (a3a53ef4) | The former figure was wrong: it charged a kill's loss to the earlier pause. **It is weaker in one respect,** which no test restores. Each fault is compared with the minute before it, so two lasting losses of 15% now both pass the limit of 80% in `benchmarks.lost_host` |
-| The audit's other changes | The schedule and the distributions of `short` are unchanged, but a seed draws other chats and the sessions have API keys. A fault now ends later by the duration of its admin request, and broken connections are excused until the killed processes have exited. Survivors still fail `process_exit`. The summary status still lists every stopped node. `continuation` omits `flex` streams, which it never had |
+| The audit's other changes | The schedule and the distributions of `short` are unchanged, but a seed draws other chats and the sessions have API keys. A fault now ends later by the duration of its admin request, and broken connections are excused until the killed processes have exited. Survivors still fail `process_exit`. A start may take 300 s instead of 180, which no promise limits. The summary status still lists every stopped node. `continuation` omits `flex` streams, which it never had |
 | The rest | New cases, new fields in records, and two expected failures that now pass |
