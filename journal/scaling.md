@@ -203,6 +203,11 @@ The busiest process of a station took 0.52 cores, and an etcd member up to 1.4. 
 
 **The next run** should first fix the collapse, give etcd 8 cores per member, and record the time of each save. It needs machines with under 5% of steal to say anything about 600 ms.
 
+### Run 3: after the fix of the collapse
+
+**The question, written before the run.** [The fix](slow-hosts.md) has only been simulated, and only many machines give this load and real steal. Does run 2a's layout, with 8 cores per etcd member and
+[late shares](late-shares.md), now avoid the collapse for 360 s? How near is it to the limits: no refusal or error, a p99 ITL of 600 ms, and first tokens within 4.6 s at p50 and 20 s at p99?
+
 ### The clients and the verification at this size
 
 Against a stub on the 32-core machine, the one process of `bench` received 7,000 tokens/s of 4,000 sessions with 0.36 to 0.46 cores, and its longest callback after the start took 47 ms (two runs, on shared cores).
