@@ -364,3 +364,59 @@ In the interrupted run all 32 had that niceness, the median lateness was 90 ms, 
 - `deletion` took a replay that lasted over 1 s for new tokens. It now ignores the tokens that had arrived within 10 s of the `DELETE`, and a new planted defect shows that it still reports a `DELETE` without effect.
 - The planted defects needed a stream that had met no error. They now merge a stream's connections.
 - A scan of `/proc` for a launcher's processes did not finish in a minute on saturated cores.
+
+## `fleet` on `lumara`
+
+A tester who wrote none of the product or the audit ran this on b6ef2348, compiled, on real processes: bands, 400 sessions, four launchers and three etcd members on 24 cores of one machine.
+
+    python -m audit run lumara --profile fleet --hosts 4 --sessions 400 --seed 1612 --duration 420 \
+        --set emulation.time_scale=1.5 --output-directory DIR
+
+**Every check passed, and all 49 planted defects were reported.** The audit has no `time_scale`, so a wrapper divided its `time.monotonic` by 1.5 and multiplied its event loop's timeouts by 1.5.
+Times are therefore emulated seconds, including the wait for `Retry-After`. Only the limit of `process_exit` stayed at 10 wall-clock seconds. `--duration 420` shortens the profile's ramp and faults to 64%.
+The cluster used 13 to 18 cores under full load. Its p99 lateness was 11 to 13 ms until the host pause, and 45 to 94 ms after it, so the latencies are no benchmark figures. The audit's client was at most 0.5 s late.
+
+| Promise | Evidence, from 1,379 streams and 8,359 connections | Verdict |
+| --- | --- | --- |
+| 1. Tokens equal the reference | All 202,601 ids and state digests. Of the load's tokens, 80,415 were sampled, 50,953 had log probabilities and 8,901 a schema | Held |
+| 2. Acknowledged tokens are saved and never change | All 202,311 tokens of the load replayed unchanged, with all satellites isolated, after a pause of two etcd members and SIGKILL of every launcher | Held |
+| 2. In order, with no gap or duplicate | 434,361 readings of tokens | Held |
+| 3. One epoch per token | Every token has a committed epoch, and each of 4,683 traces follows one plan | Held, but the epoch never changed |
+| 4. Resume or refuse within 10 s | No wait for a token or an error exceeded 8.3 s, except for seven resumes that were sent to a paused host. Two of those took 10.2 and 10.7 s | Held, within the documented limit for a paused station |
+| 4. No silent truncation | None. Connections broke or fell silent only at a killed or paused station | Held |
+| 5. Link failures cost at most 1.5x | From 60 to 86 s, with 5% of the links down, the p50 was 514 ms and the p99 566 ms: 1.10x | Supported. The p50 stands in for a baseline run |
+| A prefill without progress ends | The 12 connections that were open when all satellites were isolated ended within 8.6 s | Held |
+| Streams continue after a restart | The 40 shortest had a new token within 10.7 s | Held |
+| Idempotency, `DELETE` and usage | 105 races at two stations, and 51 deletions during the load. Usage was exact for all three keys | Held |
+| Tiers | 17 preemptions, all of `flex` streams | Held |
+| Refusals are retryable | 1,714 `overloaded`, of which 1,424 went to `flex`; 171 `generation_stalled`; 53 `no_lane_available`; no other error | Held |
+| Nodes and the leader return, and no process outlives its launcher | `recovery` and `process_exit` | Held |
+
+Faults overlap, and the rates before and after each cover 15 s. The last column counts the accepted connections that ended during the fault, without `overloaded`.
+
+| Time, s | Fault | Tokens/s before, during, after | Connections that ended |
+| --- | --- | --- | --- |
+| 86 to 99 | Kill the five busiest satellites | 600, 574, 565 | Only those of the next row |
+| 96 to 105 | Kill the busiest station | 588, 546, 566 | 93 broken |
+| 111 to 121 | Kill the scheduler's station | 562, 566, 524 | 8 broken |
+| 130 to 150 | Kill the busiest band, 66 satellites | 557, 518, 541 | 13 `no_lane_available` |
+| 166 to 178 | Pause host 0: 264 satellites, 3 stations and an etcd member | 542, 308, 381 | 90 silent, 12 `generation_stalled`, 9 `no_lane_available` |
+| 207 to 216 | Pause the busiest pair | 497, 549, 461 | None |
+| 213 to 216 | Wipe the five busiest satellites | 536, 540, 458 | None |
+| 220 to 227 | Pause the busiest station | 546, 428, 466 | 107 silent |
+| 232 to 240 | Pause the scheduler's station | 453, 479, 524 | 10 silent, 5 `generation_stalled` |
+| 245 to 248 | Wipe an etcd member | 477, 521, 562 | 4 `generation_stalled` |
+| 251 to 261 | Kill the leading controller | 508, 576, 547 | 2 `generation_stalled` |
+| 261 to 277 | Isolate the busiest band | 560, 546, 544 | 7 `generation_stalled` |
+| 286 to 296 | Cut the busiest station's links | 550, 541, 498 | 1 `no_lane_available` |
+| 299 to 307 | Isolate the scheduler's station | 532, 514, 469 | None |
+| 312 to 318 | Cut 15% of the links | 492, 450, 527 | None |
+| 338 to 357 | Kill host 1, of the same size, and restart it | 524, 361, 484 | 86 broken, 32 `generation_stalled`, 10 `no_lane_available` |
+| 420 to 422 | Pause two etcd members, then kill every launcher | 549, 53, 0 | |
+
+**An explicit refusal is not a quick resume.** Across their connections, 96 `default` or `priority` streams had no token for over 10 s, and 11 for over 30 s.
+Ten of those 11 stalled at the host kill, and got `generation_stalled` up to 18 times. One still had no token 83 s later, when the load ended. See [the open bug](bugs/slow-region-recovery.md).
+First tokens took 4.4 s at p50 and 47 s at p99, with retries. `flex` got almost no service after the ramp, as `api.md` says for this load.
+
+**Not covered:** a change of epoch, a rollout or an upgrade; a baseline without link failures; fixed lanes and the embedded store; old disks, power loss, or a partition between hosts; separate machines; the gateway, batches,
+Responses, tool calls, public prefixes, quotas, retention, drains and backups; and runs of over 7 minutes. `rollout`, `epoch_change`, `disk_recovery`, `stale_store` and `completion` had nothing to check.
