@@ -55,6 +55,9 @@ A stream tells the scheduler how many of its rows are everywhere. Those cost no 
 The median first token is 1.32 times that of `chat`, where 1.5 was required. The collapsed run had 15% less CPU per emulated second, and was not repeated at `time_scale` 2.
 The spread and the scheduler's prices were not measured apart.
 
+At 43c570d3, on 32 idle cores at `time_scale` 1 (seed 92, 180 s, one run), `chat-public-prefix` had no refusal, first tokens of 3.8 / 17 s and an ITL of 566 / 628 ms at p50 / p99.
+It took 38.9 ms of CPU per token, and was host-limited with 12 ms.
+
 ## The price, and what remains
 
 - **`prefix add` takes longer:** the workload started at 99 s instead of 32. The spread copies 25 million rows once. A first spread on a busy fleet was not measured.

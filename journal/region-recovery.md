@@ -68,6 +68,18 @@ b7c9b9c lacks the eighth and the last change, and also has the [relays' slack](r
 
 The earlier run of 2c71000's design with 98% was therefore luck. Prompts still wait long after the loss, because the fleet has an eighth fewer boards for the same sessions.
 
+### A lost host, on a machine of its own
+
+`benchmarks.lost_host` with 400 sessions on 32 cores, on **real processes**, one run each. No token was wrong. The output's windows end at the next fault.
+
+| Commit, seed | `time_scale` | Cores used, and stolen | Lateness p99 | Paused: streams, within 10 / 30 s, lowest output | Killed and replaced |
+| --- | --- | --- | --- | --- | --- |
+| a255b77a, 93 | 1 | 22.7, 6.3 | 428 ms | 23, 17 / 61%, 46% | 22, 64 / 100%, 63% |
+| 43c570d3, 97 | 1.5 | 17.5, 1.7 | 2.6 ms | 131, **100 / 100%, 81%** | 65, **100 / 100%, 88%** |
+
+The first run had [collapsed](bugs/slow-region-recovery.md) before its first fault, and averaged 160 tokens/s. Eight launchers with etcd need 45 ms of CPU per token, which is 27 cores at `time_scale` 1.
+The second met every limit, at 579 tokens/s. It had 22 refusals and 14 `generation_stalled`, and the longest gap of any stream was 13.4 s.
+
 ## What failed
 
 - A congested station first failed over only in one of two tests. The scheduler had already named new holders beside the lost ones, so no ring looked lost. Only holders that have the rows count now.

@@ -67,9 +67,22 @@ can be over a pole, which a model with one or two bands cannot avoid. A ring of 
 `python -m audit run small --deploy` passed on real processes with fixed lanes and with bands (10 sessions, smaller charged dimensions). Its rollout
 spans the fault schedule, the kill of the launcher and the restart.
 
+## A rollout under the main job
+
+`orbitmesh bench lumara --workload chat --duration 4400 --seed 94 --deploy DIR` at 69104b82, on **real processes** with 20 cores of a busy machine. It was host-limited, with a p99 lateness of 94 ms.
+All 2,218,224 tokens equaled their model's reference, and promises 1 to 4 held over 15 epochs. **[The verdict failed](bugs/rollout-under-full-load.md),** and the run ended while the fifteenth of 16 bands switched.
+
+| Until, s | 800 | 1,600 | 2,400 | 3,200 | 4,000 | 4,380 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Refusals so far | 14 | 905 | 2,119 | 3,118 | 6,799 | 7,415 |
+| Tokens/s since the previous column | 551 | 531 | 510 | 522 | 408 | 505 |
+
+The ITL was 532 / 879 ms at p50 / p99, against 526 / 697 in 2,400 s of `chat` without a rollout on the same machine. First tokens took 9.0 / 102 s, against 4.9 / 33.
+Each of the first bands took about 105 s to empty and 150 s to switch. The fourteenth took 310 s to switch, and the fifteenth 240 s to empty. My estimate of 4,300 s for the whole rollout was therefore too low.
+
 ## Still open
 
-- No whole rollout under `chat` has been measured, so the ratio of p99 ITL is unknown. One attempt on real processes (33 planes of 12, 133 sessions) was host-limited, with
+- No rollout under `chat` has been measured to its end. An attempt on 33 planes of 12 with 133 sessions was host-limited, with
   a p99 lateness of 130 ms on a shared machine, and had 38 refusals. The transfers added up to about 5 cores there.
 - The prefill backlog that stops admission is that of the whole fleet, and not of each model.
 

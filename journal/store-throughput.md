@@ -155,6 +155,10 @@ The rest is spread over Raft, TLS, HTTP/2 and the scheduler. A request allocates
 | `GOGC=100` | 2.10 | 2.87 | 2.62 | 2.88 | 2.50 | 2.96 | 3.30 | 2.54 | 2.72 |
 | `GOGC=300` | 2.44 | 2.38 | 2.41 | 2.35 | 3.11 | 2.26 | 2.74 | 2.20 | 2.49 |
 
+With the groups of 0d9acf88 and `GOGC=300`, one run of 100 s at 43c570d3 on 32 quiet cores (**real processes**, 6,000 tokens/s, `--preload`, tmpfs) took 6.1 to 7.1 cores for etcd instead of 10, and 8.5 to 9.4 for the stations instead of 7.
+A save took 23 ms at p50 and 52 to 62 ms at p99 from the first window on, and 1.0 to 1.1 s at p99 in the two windows of the compaction. The whole run's p99 was 859 ms, so **the limit is still missed.**
+The heap grew from 1.6 to 2.3 GB. Usage was exact. The two changes were not measured apart at this size.
+
 ### An HTTP/2 client of our own (f1082375, removed in a255b77a)
 
 grpclib, h2 and their tasks took about 45% of a station's CPU in this benchmark. A client of 270 lines sent each call in one write, and passed the tests of the channel and of etcd's faults, and new ones against h2 as the server.
