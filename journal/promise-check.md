@@ -418,5 +418,13 @@ Faults overlap, and the rates before and after each cover 15 s. The last column 
 Ten of those 11 stalled at the host kill, and got `generation_stalled` up to 18 times. One still had no token 83 s later, when the load ended. See [the open bug](bugs/slow-region-recovery.md).
 First tokens took 4.4 s at p50 and 47 s at p99, with retries. `flex` got almost no service after the ramp, as `api.md` says for this load.
 
+**A second run, at `time_scale` 1,** had no wrapper, `--seed 1626` and `--duration 260`, so the same 17 faults were closer together and shorter. The cluster used 17 to 20 cores, with a p99 lateness of 100 to 170 ms after the ramp.
+`slowdown` was inconclusive, at 530 and 796 ms, just over 1.5x. Every other check passed, and the 49 planted defects were reported.
+
+- All 94,708 tokens equal the reference, all 94,666 of the load replayed unchanged, and usage was exact.
+- No wait at a running station exceeded 8.8 s. Three waits took 11.0 to 11.2 s, because their station was paused during a stall. Promise 4 leaves that case to the client's 9.8 s timeout, which the audit's client omits.
+- Output fell from 520 tokens/s at the band's kill, and stayed between 290 and 400 until the end. There were 2,657 `overloaded`, 464 `generation_stalled`, 29 `no_lane_available` and 5 `store_unavailable`.
+- 110 of the 710 streams with a token, not counting three of `flex`, had a gap of over 30 s across their connections, up to 92 s. First tokens took 9 s at p50 and 117 s at p99.
+
 **Not covered:** a change of epoch, a rollout or an upgrade; a baseline without link failures; fixed lanes and the embedded store; old disks, power loss, or a partition between hosts; separate machines; the gateway, batches,
 Responses, tool calls, public prefixes, quotas, retention, drains and backups; and runs of over 7 minutes. `rollout`, `epoch_change`, `disk_recovery`, `stale_store` and `completion` had nothing to check.
