@@ -134,6 +134,21 @@ def test_store_that_is_unused_or_partly_restored_is_refused(tmp_path, entries):
     asyncio.run(host_store.ensure_initialized(create_async_client(store), MagicMock()))
 
 
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="The first host's claim is outdated")
+def test_host_that_learns_a_new_store_from_a_follower_waits_for_its_initialization(tmp_path):
+    first, second, third = (create_host_store(StateDirectory(tmp_path / host.name), host) for host in HOSTS)
+    third.record_peer_claim(HOSTS[0], first.get_claim())
+    first.record_peer_claim(HOSTS[1], second.get_claim())
+    first.record_peer_claim(HOSTS[2], third.get_claim())
+    asyncio.run(first.open_store(first.choose_store()))
+    second.record_peer_claim(HOSTS[0], first.get_claim())
+    asyncio.run(second.open_store(second.choose_store()))
+    third.record_peer_claim(HOSTS[1], second.get_claim())
+    asyncio.run(third.open_store(third.choose_store()))
+    with pytest.raises(StoreUnavailableError):
+        asyncio.run(third.ensure_initialized(create_async_client(SqliteStore(":memory:")), MagicMock()))
+
+
 def test_member_accepts_no_host_of_another_store_or_cluster_file(tmp_path, monkeypatch):
     """The fence needs no write to the store, so it holds for a full one too."""
 
