@@ -201,12 +201,41 @@ CPU time per token from 100 to 200 s of run 2a:
 
 The busiest process of a station took 0.52 cores, and an etcd member up to 1.4. One host over a pole relayed up to 39,000 packets/s, four times the mean. The two clusters cost 51 and 190 core-hours.
 
-**The next run** should first fix the collapse, give etcd 8 cores per member, and record the time of each save. It needs machines with under 5% of steal to say anything about 600 ms.
+**The next run,** I concluded then, should first fix the collapse, give etcd 8 cores per member, and record the time of each save. It needs machines with under 5% of steal to say anything about 600 ms.
 
 ### Run 3: after the fix of the collapse
 
 **The question, written before the run.** [The fix](slow-hosts.md) has only been simulated, and only many machines give this load and real steal. Does run 2a's layout, with 8 cores per etcd member and
 [late shares](late-shares.md), now avoid the collapse for 360 s? How near is it to the limits: no refusal or error, a p99 ITL of 600 ms, and first tokens within 4.6 s at p50 and 20 s at p99?
+
+b6ef2348, seed 71, one run on real processes. The controllers shared the stations' hosts, and the clients had 8 cores. At the start, [15 launchers exited](bugs/first-start-outdated-claim.md), and were started again before the workload.
+
+**The fleet did not collapse, and only the p99 ITL missed its limit.** All 802,986 tokens equal the reference, 20,925 were read again, 7,173 were traced, and promises 1 to 4 hold.
+
+| Run and seconds | Tokens/s | ITL p50 / p99 | First token p50 / p99 | Requests with a refusal or an error | p99 lateness |
+| --- | --- | --- | --- | --- | --- |
+| Required | | 600 ms at p99 | 4.6 / 20 s | 0 | |
+| 2a, 100 to 360 | 1,938 | 483 / 1,260 ms | 5.5 / 111 s | 3,403 | 158 ms |
+| **3, 100 to 360** | 2,552 | 479 / 721 ms | 4.09 / 19.98 s | 0 of the whole run's 5,111 | 17 ms |
+| 3, 100 to 200 | 2,562 | 478 / 732 ms | 4.0 / 23 s | 0 | |
+| 3, the range of the 20 s intervals from 100 s | 2,527 to 2,625 | 601 to 797 ms at p99 | 13 to 26 s at p99 | 0 | |
+
+The first tokens' p99 has no margin, and was 31 s at the end of the ramp. The longest gap was 2.9 s after the warm-up, and 3.2 s in it. The fleet had no failover, 6 restarts and 69 moves.
+
+| Hosts, from 100 to 360 s | Computing | Steal | Highest steal in 20 s |
+| --- | --- | --- | --- |
+| 64 of satellites | 17 to 37% | 18% on average. 10 hosts had over 30%, and the worst four 44, 44, 60 and 64% | 67% |
+| 6 of stations | 23 to 32% | 9 to 14%, and 51% on one | 58% |
+| 3 of etcd | 25 to 29% | 5, 11 and 17% | 31% |
+| The clients' | 12% | 5% | 12% |
+
+A token took 43.3 ms of CPU: 34.0 in satellites, 4.2 in launchers, 3.4 in stations, 1.6 in etcd and 0.1 in controllers. The cluster cost 196 core-hours.
+
+**What it does not show.**
+
+- No launcher logged `starved` or `takes work again`, so no host counted as lost, and that part of the fix has still not run on these machines. The steal was as high as in run 2.
+  The limits on retransmissions and restarts, late shares or etcd's cores may have prevented the collapse. So may chance: one of the three earlier runs had none either.
+- The cause of the remaining 121 ms was not isolated. The run is host-limited, and the time of a save was again not recorded.
 
 ### The clients and the verification at this size
 
