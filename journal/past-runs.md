@@ -34,6 +34,11 @@ At 6cc0937, one host-limited run at T = 0 without link failures, on 22 cores, ha
 The table's p99 values are 1.00, 0.98 and 0.99 times that. Commits and hosts differ, so the ratio of promise 5 has a matched pair of runs only for [fixed lanes](#other-scenarios-and-loads).
 At a7fb111, `--temperature 0.7 --top-p 0.9` changed the ITL of one host-limited pair of runs from 521 / 590 to 525 / 596 ms.
 
+At ed3fb5d, alternately with 6d5362c (seeds 81 to 83, 300 s), the p99 ITL was 561, 554 and 555 ms against 597, 563 and 562, and p99.9 689, 603 and 608 against 890, 985 and 789.
+First tokens took 3.7, 3.7 and 3.6 s at p50 and 18, 16 and 14 s at p99, against 8.3, 8.1 and 7.7, and 68, 70 and 58. The first pair had 0.5 and 2.2 cores of steal.
+At 61c5795, one run (seed 92) had a longest gap of 2.4 s. At b6ef2348, one of 4.4 s remained (seed 103), so the deadlock that 08679b5e fixed was not the only cause of such gaps.
+With 50 sessions, an early run of the pipelines had first tokens of 2.5 / 8.4 s, and one at 61c5795 with another seed 2.7 / 22 s.
+
 ### Longer runs
 
 Contexts keep growing after the 360 s of `chat`, and prefill becomes the limit. At 0c0531a, a host-limited run of 2,400 s on 26 cores, with 1.6 cores of steal, kept promises 1 to 4.
