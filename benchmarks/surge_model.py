@@ -20,6 +20,7 @@ from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.http_codes import OVERLOAD_RETRY_AFTER_S
 from orbitmesh.protocol.scheduler_messages import StreamRequirements
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.scenario.loading import load_scenario
@@ -49,6 +50,7 @@ class Attempt:
     arrival_time: float
     deadline: float = math.inf
     is_stopped = is_unplaced = is_retry = has_output = has_taken_seat = False
+    stream_id, admission = "", Admission.NONE
 
 
 class SurgeModel(FleetModel):

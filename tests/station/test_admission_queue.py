@@ -9,6 +9,7 @@ import pytest
 
 from orbitmesh.protocol.accounts import Account, AccountTable
 from orbitmesh.protocol.admission_messages import CapacityShortage
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.station.admission.queue import (
     MAX_QUEUE_LENGTH,
@@ -30,6 +31,8 @@ class FakeGeneration:
     is_unplaced: bool = False
     has_taken_seat: bool = False
     is_retry: bool = False
+    stream_id: str = ""
+    admission: Admission = Admission.NONE
     blocking_scopes: frozenset = frozenset()
 
     @property

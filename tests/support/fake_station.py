@@ -105,6 +105,9 @@ class FakeStation:
         self.streams = self.environment = self
         self.models = FirstModelOnly(self.checkpoint.config.name)
 
+    def track_request(self):
+        return contextlib.nullcontext()
+
     def find_unavailable_reason(self):
         return None if self.is_healthy else "the test disabled the station"
 

@@ -30,10 +30,13 @@ class HttpStation(FakeStation):
         self.client = self.loop = None
         self.max_running_count = None
 
+    def track_request(self):
+        return contextlib.nullcontext()
+
     def find_unavailable_reason(self):
         return self.unavailable_reason
 
-    def start_generation(self, stream_id, request, generated_token_ids, listener):
+    def start_generation(self, stream_id, request, generated_token_ids, listener, _admission=None):
         is_full = sum(not generation.is_stopped for generation in self.generations) == self.max_running_count
         generation = super().start_generation(stream_id, request, generated_token_ids, listener)
         generation.listener = listener

@@ -115,7 +115,7 @@ class FakeStation:
         self.node_id = node_id
         self.random = Random(cluster.random.random())
         self.is_running = True
-        self.is_drained = False
+        self.is_drained = self.has_drain_expired = False
         self.is_key_limited = False
         self.is_short_of_capacity = False
         self.refusal = None
@@ -190,7 +190,7 @@ class FakeStation:
     def has_capacity_shortage(self):
         return self.is_short_of_capacity
 
-    def start_generation(self, stream_id, request, generated_token_ids, listener):
+    def start_generation(self, stream_id, request, generated_token_ids, listener, _admission=None):
         expected_ids = self.cluster.reply_token_ids[: len(generated_token_ids)]
         self.cluster.check_condition(list(generated_token_ids) == expected_ids, "generated_token_ids")
         self.generations.append(FakeGeneration(self, request, len(generated_token_ids), listener))

@@ -1,6 +1,7 @@
 """The part of a station that the HTTP API uses."""
 
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
 from orbitmesh.model.text.tokenizer import Tokenizer
@@ -82,5 +83,7 @@ class StationInterface(Protocol):
     def context(self) -> NodeContext: ...
 
     def find_unavailable_reason(self) -> str | None: ...
+
+    def track_request(self) -> AbstractContextManager[None]: ...
 
     def get_counts(self) -> dict[str, Any]: ...

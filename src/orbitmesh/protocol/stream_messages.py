@@ -1,7 +1,19 @@
 """Messages with which stations serve the same streams."""
 
+from enum import IntEnum
+
 from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.streams import StreamError
+
+
+class Admission(IntEnum):
+    """What a stream was granted. Its next generation keeps that, unless a refusal has ended the last one."""
+
+    NONE = 0
+    WITHIN_LIMITS = 1
+    """It has passed the limits of its API key and its tier, and counts against them."""
+    COMPLETE = 2
+    """It has also had capacity, so its next generation adds no load."""
 
 
 class StreamClaims(Message):
@@ -26,6 +38,8 @@ class StreamRelease(Message):
     stream_id: str
     error: StreamError | None
     """The error that ended the sender's generation, if any."""
+    expects_reconnect: bool = False
+    """The sender followed the stream for a client that will probably resume it."""
 
 
 class GenerationOfferQuery(Message):
@@ -42,6 +56,7 @@ class GenerationRequest(Message):
     """Asks for the generation of a saved stream. The receiver's claim or StreamRelease is the reply."""
 
     stream_id: str
+    admission: Admission
 
 
 class GenerationAdmitted(Message):

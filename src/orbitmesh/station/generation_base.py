@@ -11,6 +11,7 @@ from orbitmesh.model.sampling import needs_logits
 from orbitmesh.protocol.kv_messages import count_reserved_rows
 from orbitmesh.protocol.public_prefixes import PUBLIC_SCOPE
 from orbitmesh.protocol.run_messages import RUN_AHEAD_TOKEN_COUNT, RunSampling
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
 from orbitmesh.protocol.timeouts import PROGRESS_TIMEOUT_S
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
@@ -41,6 +42,8 @@ class GenerationBase(ABC):
         self.is_stopped = False
         self.check_time = -math.inf
         """Until then check_deadlines would do nothing, unless the hosts are congested. A stop resets it."""
+        self.admission = Admission.NONE
+        """What it keeps from the stream's previous generation."""
         self.spread_count = 0
         """The leading rows that every satellite is expected to cache."""
         self.shared_row_count = 0
@@ -77,6 +80,11 @@ class GenerationBase(ABC):
     @property
     def has_output(self) -> bool:
         return len(self.token_ids) > len(self.request.prompt_token_ids)
+
+    @property
+    def is_resume(self) -> bool:
+        """Whether it continues work that had capacity, and so precedes new requests."""
+        return self.has_output or self.admission is Admission.COMPLETE
 
     @property
     def is_unplaced(self) -> bool:

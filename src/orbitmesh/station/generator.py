@@ -10,6 +10,7 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.routing.network import Network
@@ -24,7 +25,7 @@ from orbitmesh.station.lanes.backend import LaneBackend
 from orbitmesh.station.link_outage import LinkOutage
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
-from orbitmesh.station.streams.errors import NO_LINK
+from orbitmesh.station.streams.errors import DRAINED_ERROR, NO_LINK
 from orbitmesh.station.timeline import TimelineRecorder
 
 TICK_INTERVAL_S = 0.1
@@ -35,7 +36,6 @@ MAX_LISTED_STOPPED_COUNT = 32
 HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
 DRAIN_GRACE_PERIOD_S = 30.0
 """A drained station's streams may finish within this time, because not every client resumes."""
-DRAINED_ERROR = StreamError("no_lane_available", "This station is drained. Retry or resume at another one.")
 NO_MODEL_ERROR = StreamError("no_lane_available", "No lane serves the stream's model now. Retry or resume.")
 
 
@@ -99,6 +99,15 @@ class Generator:
         return self._station in self._directory.drained_nodes
 
     @property
+    def drained_s(self) -> float:
+        """The time since the station was last in service."""
+        return self._environment.now - self._last_service_time if self.is_drained else 0.0
+
+    @property
+    def has_drain_expired(self) -> bool:
+        return self.drained_s > DRAIN_GRACE_PERIOD_S
+
+    @property
     def has_prefix_index(self) -> bool:
         return self._prefixes.is_complete
 
@@ -129,19 +138,23 @@ class Generator:
     def has_capacity_shortage(self) -> bool:
         return self._admission.has_capacity_shortage()
 
+    def hold_admission(self, stream_id: str, scope: str) -> None:
+        self._admission.record_delegation(stream_id, scope)
+
     def start_generation(
         self,
         stream_id: str,
         request: StreamRequest,
         generated_token_ids: Sequence[int],
         listener: GenerationListener,
+        admission: Admission = Admission.NONE,
     ) -> GenerationBase:
         self.models.record_request(request.model)
         generation_type = self._backend_type.generation_type
         prompt_length = len(request.prompt_token_ids)
         recorder = TimelineRecorder(self._environment, stream_id, prompt_length, self.changed_recorders)
         generation = generation_type(stream_id, request, generated_token_ids, listener, recorder)
-        generation.spread_count = self.count_spread_rows(request)
+        generation.admission, generation.spread_count = admission, self.count_spread_rows(request)
         self._environment.call_at(self._environment.now, self._admission.submit_generation, generation)
         return generation
 
@@ -217,7 +230,7 @@ class Generator:
 
     def _try_start(self, generation: GenerationBase) -> bool:
         backend = self._backend
-        if self.is_drained:
+        if self.is_drained and generation.admission is not Admission.COMPLETE:
             generation.fail(DRAINED_ERROR)
             return True
         if backend and not self.models.has_open_lane(generation.request.model):
@@ -226,8 +239,7 @@ class Generator:
         if backend and generation.refuse_if_oversized(backend.max_row_count):
             return True
         if backend and self._outage.must_delegate:
-            self._admission.record_delegation(generation)
-            generation.fail(NO_LINK)
+            self._delegate_generation(generation)
             return True
         if not (
             backend and self.is_ready and self._has_window_room(generation) and backend.try_start(generation)
@@ -240,8 +252,14 @@ class Generator:
         self._running.append(generation)
         return True
 
+    def _delegate_generation(self, generation: GenerationBase) -> None:
+        self.hold_admission(generation.stream_id, generation.request.scope)
+        generation.fail(NO_LINK)
+
     def _has_window_room(self, generation: GenerationBase) -> bool:
         """Only other priority generations count against a priority one."""
+        if generation.admission is Admission.COMPLETE:
+            return True
         if generation.request.tier == PRIORITY_TIER:
             return self._window.has_room(sum(item.request.tier == PRIORITY_TIER for item in self._running))
         return self._window.has_room(len(self._running))
@@ -277,7 +295,7 @@ class Generator:
         try:
             for generation in self._running:
                 if not generation.is_stopped:
-                    generation.fail(NO_LINK)
+                    self._delegate_generation(generation)
         finally:
             self._network.relay_station = None
 
@@ -315,7 +333,7 @@ class Generator:
                 continue
             generation.follow_epoch()
             should_shed = self._window.should_shed(running_count)
-            if self._environment.now > self._last_service_time + DRAIN_GRACE_PERIOD_S:
+            if self.has_drain_expired:
                 generation.fail(DRAINED_ERROR)
             elif not self.models.is_served(generation.request.model):
                 generation.fail(NO_MODEL_ERROR)

@@ -1,5 +1,7 @@
 """The station: the composition of its parts."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from orbitmesh.model.checkpoint.loading import Checkpoint
@@ -7,10 +9,13 @@ from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.station_networks import create_network
-from orbitmesh.station.generator import Generator
+from orbitmesh.station.generator import DRAIN_GRACE_PERIOD_S, Generator
 from orbitmesh.station.public_prefixes import PublicPrefixes
 from orbitmesh.station.streams import StreamManager
 from orbitmesh.station.wall_clocks import WallClocks
+
+DRAIN_REPLY_TIMEOUT_S = DRAIN_GRACE_PERIOD_S + 5.0
+"""A drain waits this long for the last bytes of open replies, which a slow client can delay for longer."""
 
 
 class Station:
@@ -44,6 +49,7 @@ class Station:
             self.public_prefixes.count_public_rows,
             maintains_store=not self.is_worker,
         )
+        self._open_request_count = 0
 
     @property
     def has_prefix_index(self) -> bool:
@@ -60,12 +66,29 @@ class Station:
             return self.environment.store_refusal or "the store does not confirm writes"
         return self._generator.find_unavailable_reason()
 
+    @contextmanager
+    def track_request(self) -> Iterator[None]:
+        """A drain that begins inside this block waits for its end."""
+        is_counted = not self._generator.is_drained
+        self._open_request_count += is_counted
+        try:
+            yield
+        finally:
+            self._open_request_count -= is_counted
+
     def get_counts(self) -> dict[str, Any]:
         """Return the part of get_status that lists no streams."""
         return self._generator.get_counts() | self.streams.get_status()
 
     def get_status(self) -> dict[str, Any]:
         status = {**self.network.get_status(), **self._generator.get_status(), **self.streams.get_status()}
+        if self._generator.is_drained:
+            # A stream ends once its last token is saved, and a request once that is sent.
+            request_count = (
+                self._open_request_count if self._generator.drained_s < DRAIN_REPLY_TIMEOUT_S else 0
+            )
+            counts = status["draining_stream_count"], status["stream_count"], request_count
+            status["draining_stream_count"] = max(counts)
         return status | {
             "unavailable_reason": self.find_unavailable_reason(),
             "public_prefixes": self.public_prefixes.get_states(),

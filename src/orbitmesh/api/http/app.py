@@ -47,7 +47,7 @@ def create_app(
 
     for exception_type in (ApiError, DamagedValueError, RequestValidationError, HTTPException, Exception):
         app.add_exception_handler(exception_type, handle_exception)
-    app.add_middleware(RequestLimiter, metrics=endpoints.metrics)
+    app.add_middleware(RequestLimiter, station=station, metrics=endpoints.metrics)
     if allowed_origins:
         app.add_middleware(
             CORSMiddleware,

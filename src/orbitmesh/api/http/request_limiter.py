@@ -9,6 +9,7 @@ from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.authentication import ANONYMOUS_CLIENT
 from orbitmesh.api.http.fair_sharing import FairPool
 from orbitmesh.api.metrics import StationMetrics
+from orbitmesh.api.station_interface import StationInterface
 
 
 class RequestLimiter:
@@ -17,8 +18,9 @@ class RequestLimiter:
     Anonymous and refused requests are not counted: their sockets can be evicted instead.
     """
 
-    def __init__(self, app: ASGIApp, metrics: StationMetrics) -> None:
+    def __init__(self, app: ASGIApp, station: StationInterface, metrics: StationMetrics) -> None:
         self._app = app
+        self._station = station
         self._metrics = metrics
         self._requests = FairPool(limits.get_max_request_count(), "open requests")
         metrics.open_requests.set_function(lambda: self._requests.used_amount)
@@ -29,6 +31,7 @@ class RequestLimiter:
             try:
                 if client != ANONYMOUS_CLIENT:
                     stack.enter_context(self._requests.reserve_amount(client, 1))
+                    stack.enter_context(self._station.track_request())
                     await stack.enter_async_context(scope["state"]["hold_socket"]())
             except ApiError as error:
                 self._metrics.count_error(error.code)

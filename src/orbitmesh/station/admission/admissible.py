@@ -2,10 +2,13 @@
 
 from typing import Protocol
 
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import StreamError, StreamRequest
 
 
 class Admissible(Protocol):
+    stream_id: str
+    admission: Admission
     has_taken_seat: bool
     is_retry: bool
 

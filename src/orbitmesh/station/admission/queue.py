@@ -5,6 +5,7 @@ generations on all stations together. If none becomes free, the key that runs th
 Each count is divided by the weight of the key's account. Within a key, resumes go first and retries last.
 All of that applies within a service tier. A higher tier goes first, and takes the seats of lower ones.
 A flex request gets only capacity that no other request needs, and leaves headroom for the next ones.
+A stream that only changes its station keeps its Admission, and is not judged again.
 """
 
 import math
@@ -17,6 +18,7 @@ from typing import Generic, TypeVar
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.admission_messages import CapacityShortage, KeyUsage, LimitedScopes, PreemptionRequest
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER
 from orbitmesh.routing.network import Network
@@ -70,8 +72,8 @@ class _QueueEntry(Generic[Generation]):
         return self.generation.request.tier
 
     @property
-    def rank_in_scope(self) -> tuple[bool, bool]:
-        return not self.generation.has_output, self.generation.is_retry
+    def rank_in_scope(self) -> tuple[int, bool, bool]:
+        return -self.generation.admission, not self.generation.has_output, self.generation.is_retry
 
     @property
     def is_flex(self) -> bool:
@@ -127,8 +129,8 @@ class AdmissionQueue(Generic[Generation]):
 
         Each counts as a running generation, so a request that never fits takes at most its key's share.
         """
-        self._delegations: deque[tuple[float, str]] = deque()
-        """The expiry time and the scope of each stream that another station has yet to report."""
+        self._delegations: dict[str, tuple[float, str]] = {}
+        """By id, the expiry time and the scope of each stream that another station has yet to report."""
         self._report_time = -math.inf
         self._has_reported_usage = False
         network.subscribe(KeyUsage, self._record_usage)
@@ -181,9 +183,9 @@ class AdmissionQueue(Generic[Generation]):
         self._tiers.remove_generation(generation)
         insort(self._entries, _QueueEntry(generation, arrival_time), key=lambda entry: entry.arrival_time)
 
-    def record_delegation(self, generation: Generation) -> None:
+    def record_delegation(self, stream_id: str, scope: str) -> None:
         """Count a stream that another station will generate against max_streams, until that reports it."""
-        self._delegations.append((self._environment.now + 2 * ROUND_INTERVAL_S, generation.request.scope))
+        self._delegations[stream_id] = self._environment.now + 2 * ROUND_INTERVAL_S, scope
 
     def serve_queue(self, may_preempt: bool) -> None:
         """Call several times per ROUND_INTERVAL_S. may_preempt is false if free capacity would not help."""
@@ -244,7 +246,7 @@ class AdmissionQueue(Generic[Generation]):
     def _refuse_entry(self, entry: _QueueEntry[Generation]) -> None:
         if error := self._find_quota_error(entry.generation):
             entry.generation.fail(error)
-        elif self._is_at_stream_limit(entry.scope):
+        elif self._is_at_stream_limit(entry.scope) and not entry.generation.admission:
             max_streams = self._accounts.get_limits(entry.scope).max_streams
             message = f"This API key has reached its max_streams={max_streams}. Retry when one has ended."
             entry.generation.fail(StreamError("rate_limit_exceeded", message))
@@ -257,10 +259,11 @@ class AdmissionQueue(Generic[Generation]):
 
     def _get_rank(
         self, entry: _QueueEntry[Generation], usage: Counter[str]
-    ) -> tuple[int, float, tuple[bool, bool], float]:
+    ) -> tuple[bool, int, float, tuple[int, bool, bool], float]:
         """The entry with the lowest rank is admitted first."""
         share = self._get_share(entry.scope, usage[entry.scope])
-        return entry.tier, share, entry.rank_in_scope, entry.arrival_time
+        is_new_load = entry.generation.admission is not Admission.COMPLETE
+        return is_new_load, entry.tier, share, entry.rank_in_scope, entry.arrival_time
 
     def _is_next(self, entry: _QueueEntry[Generation]) -> bool:
         if not self._entries:
@@ -269,22 +272,33 @@ class AdmissionQueue(Generic[Generation]):
         rank = self._get_rank(entry, usage)
         return all(rank < self._get_rank(other, usage) for other in self._entries)
 
+    def _is_within_limits(self, entry: _QueueEntry[Generation]) -> bool:
+        if entry.is_flex and not self._has_spare_capacity(entry.scope):
+            return False
+        is_deferred = self._environment.now < self._deferred_until.get((entry.scope, entry.tier), -math.inf)
+        if is_deferred or self._tiers.is_deferred(entry.tier) or self._is_at_stream_limit(entry.scope):
+            return False
+        return self._accounts.get_limits(entry.scope).max_streams is None or self._lock.try_acquire()
+
     def _try_admission(self, entry: _QueueEntry[Generation]) -> bool:
         """Return whether entry has left the queue, by starting or by being refused."""
         if self._find_quota_error(entry.generation):
             return self._refuse_if_over_quota(entry.generation)
-        if entry.is_flex and not self._has_spare_capacity(entry.scope):
+        if not (
+            (entry.generation.admission or self._is_within_limits(entry))
+            and self._try_start(entry.generation)
+        ):
             return False
-        is_deferred = self._environment.now < self._deferred_until.get((entry.scope, entry.tier), -math.inf)
-        is_deferred |= self._tiers.is_deferred(entry.tier)
-        if is_deferred or self._is_at_stream_limit(entry.scope):
-            return False
-        needs_lock = self._accounts.get_limits(entry.scope).max_streams is not None
-        if (needs_lock and not self._lock.try_acquire()) or not self._try_start(entry.generation):
-            return False
+        if entry.generation.is_stopped:
+            return True
+        self._delegations.pop(entry.generation.stream_id, None)
         self._running.append(entry.generation)
         self._tiers.record_admission(entry.generation)
-        if not (entry.is_flex or entry.generation.has_taken_seat):
+        if not (
+            entry.is_flex
+            or entry.generation.has_taken_seat
+            or entry.generation.admission is Admission.COMPLETE
+        ):
             station = self._tiers.find_station(DEFAULT_TIER)
             if station is not None and self._get_load() >= FLEX_PREEMPTION_LOAD:
                 self._request_seat(entry, station, DEFAULT_TIER)
@@ -426,11 +440,12 @@ class AdmissionQueue(Generic[Generation]):
         return Counter(generation.request.scope for generation in self._list_placed_generations())
 
     def _count_local_usage(self) -> Counter[str]:
-        return Counter(generation.request.scope for generation in self._running if not generation.is_stopped)
+        usage = Counter(generation.request.scope for generation in self._running if not generation.is_stopped)
+        usage.update(scope for _, scope in self._delegations.values())
+        return usage
 
     def _count_usage(self) -> Counter[str]:
         usage = self._count_local_usage()
-        usage.update(scope for _, scope in self._delegations)
         for peer in self._peer_usage.values():
             usage.update(peer.running_counts)
         return usage
@@ -484,7 +499,6 @@ class AdmissionQueue(Generic[Generation]):
         }
         self._deferred_until = {key: time for key, time in self._deferred_until.items() if time > now}
         self._limited_until = {scope: time for scope, time in self._limited_until.items() if time > now}
-        while self._delegations and self._delegations[0][0] <= now:
-            self._delegations.popleft()
+        self._delegations = {key: value for key, value in self._delegations.items() if value[0] > now}
         while self._claims and self._claims[0][0] <= now:
             self._claims.popleft()

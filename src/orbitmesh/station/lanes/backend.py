@@ -56,7 +56,7 @@ class LaneBackend:
         assert isinstance(generation, LaneGeneration)
         demand = generation.locate_rows(self._services)
         generation.blocking_scopes = frozenset()
-        if not self._chooser.can_admit(demand, generation.has_output):
+        if not self._chooser.can_admit(demand, generation.is_resume):
             scopes = self._chooser.loads.get_prefill_scopes()
             if generation.request.scope not in scopes:
                 generation.blocking_scopes = scopes
@@ -71,7 +71,7 @@ class LaneBackend:
     def is_full(self, generation: GenerationBase) -> bool:
         """Return whether generation waits for a slot or for KV memory, which every generation holds."""
         assert isinstance(generation, LaneGeneration)
-        return not self._chooser.has_free_slot(generation.locate_rows(self._services), generation.has_output)
+        return not self._chooser.has_free_slot(generation.locate_rows(self._services), generation.is_resume)
 
     def run_tick(self, is_congested: bool) -> None:
         """Follow the forecasts, and start at most one move."""

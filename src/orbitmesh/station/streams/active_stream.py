@@ -12,12 +12,13 @@ from msgspec.structs import replace
 
 from orbitmesh.model.checkpoint.loading import ARITHMETIC_VERSION
 from orbitmesh.protocol.checksums import DamagedValueError
+from orbitmesh.protocol.stream_messages import Admission, StreamRelease
 from orbitmesh.protocol.streams import StreamError, Token
 from orbitmesh.protocol.timeouts import DELEGATED_PROGRESS_TIMEOUT_S, GAP_TIMEOUT_S
 from orbitmesh.protocol.transactions import TransactionResult
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.entries import StreamEntries, TokenPage, get_page_size
-from orbitmesh.station.streams.errors import NO_LINK, STREAM_NOT_FOUND, fail_on_exception
+from orbitmesh.station.streams.errors import DRAINED_ERROR, NO_LINK, STREAM_NOT_FOUND, fail_on_exception
 from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
 from orbitmesh.station.streams.idle_timeouts import MIN_REBUILD_TIMEOUT_S, RECONNECT_TIMEOUT_S
 from orbitmesh.station.streams.records import SavedToken, StreamRecord
@@ -76,6 +77,9 @@ class ActiveStream:
         self._activity_saved_at = -math.inf
         self._generation: GenerationHandle | None = None
         self._is_admitted = False
+        self._admission = Admission.NONE
+        self._is_in_transit = False
+        """It keeps the admission of an ended generation, and no station counts the next one yet."""
         self._decoder = services.create_decoder(record)
         """Follows this station's generation, and before that starts, the saved tokens."""
         self._decoded_count = 0
@@ -126,10 +130,10 @@ class ActiveStream:
         self._generation = generation
         self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
 
-    def generate_for_follower(self) -> None:
-        self._has_reconnected = self._is_delegate = True
+    def generate_for_follower(self, admission: Admission) -> None:
+        self._is_delegate = True
         if self._generation is None:
-            self._is_requested = True
+            self._is_requested, self._admission = True, admission
             self.read_from_store()
         elif self._is_admitted:
             self._services.claims.announce_admission(self._entries.stream_id)
@@ -140,18 +144,23 @@ class ActiveStream:
         self._submit_next_transaction()
 
     @fail_on_exception
-    def handle_claim_change(self, error: StreamError | None) -> None:
-        """error has ended another station's generation."""
-        if self._services.claims.has_follower(self._entries.stream_id):
+    def handle_claim_change(self, release: StreamRelease | None) -> None:
+        """release is given if another station's claim has ended."""
+        error = release.error if release else None
+        is_refused = error is not None and error.code not in _STATION_ERROR_CODES
+        if is_refused and self._is_following:
+            self._admission = Admission.NONE
+        if release and release.expects_reconnect:
             self._has_reconnected = True
         saved_count = self._services.claims.get_saved_count(self._entries.stream_id)
         has_lost_generator = self._is_following and not self._can_follow()
         if has_lost_generator and error and error.code == _STALLED.code and not self._saved_tokens:
             # These connections have no deadline, and a new generation would count repeated work as progress.
             self.fail(error)
-        elif has_lost_generator and error and self._is_delegated and error.code not in _STATION_ERROR_CODES:
+        elif has_lost_generator and error and self._is_delegated and is_refused:
             self.fail(error)
         elif has_lost_generator:
+            self._is_in_transit = bool(self._admission)
             self.read_from_store()
         elif (saved_count or 0) > len(self._saved_tokens):
             self._load_announced_tokens()
@@ -160,6 +169,10 @@ class ActiveStream:
     @fail_on_exception
     def check_timeouts(self) -> None:
         self._fail_if_key_is_removed()
+        if self._services.generator.has_drain_expired:
+            self.fail(DRAINED_ERROR)
+        if self._is_in_transit:
+            self._services.generator.hold_admission(self._entries.stream_id, self._request.scope)
         if self._is_delegate and not self.connections and self._services.generator.lacks_link:
             self.fail(NO_LINK)  # Its follower has already waited, and decides what is next.
         if not (self._saved_tokens or self._unsaved_tokens):
@@ -200,6 +213,11 @@ class ActiveStream:
             connection.fail(error)
 
     def handle_admitted(self) -> None:
+        """This station's generation has capacity, or the one that it has asked for."""
+        self._admission, self._is_in_transit = Admission.COMPLETE, False
+        self._start_connections()
+
+    def _start_connections(self) -> None:
         self._is_admitted = True
         self._progress_time = min(self._progress_time, self._environment.now)
         if self._is_delegate and self._generation is not None:
@@ -230,8 +248,10 @@ class ActiveStream:
 
     @fail_on_exception
     def handle_failed(self, error: StreamError) -> None:
-        if error is NO_LINK and self.connections and self._delegate_generation():
-            return
+        if error is NO_LINK:
+            self._admission, self._is_in_transit = max(self._admission, Admission.WITHIN_LIMITS), True
+            if self.connections and self._delegate_generation():
+                return
         if error.code == NO_LINK.code and self._can_wait_for_link():
             time = self._environment.now + LINK_RETRY_DELAY_S
             self._environment.call_at(time, self._retry_generation, self._generation)
@@ -246,8 +266,14 @@ class ActiveStream:
     @fail_on_exception
     def _retry_generation(self, failed_generation: GenerationHandle | None) -> None:
         if self._generation is failed_generation and not self._is_closed:
-            self._generation = None
+            self._discard_generation()
             self.read_from_store()
+
+    def _discard_generation(self) -> None:
+        """Return to the saved tokens, from which the next generation continues."""
+        self._generation, self._has_generated_last_token = None, False
+        self._unsaved_tokens.clear()
+        self._decoder, self._decoded_count = self._services.create_decoder(self._record), 0
 
     def _delegate_generation(self) -> bool:
         """Ask another station to continue from the saved tokens, and return whether one was left to ask."""
@@ -258,10 +284,9 @@ class ActiveStream:
         if station is None:
             return False
         self._asked_stations.add(station)
-        self._generation, self._is_following, self._is_delegated = None, True, True
-        self._unsaved_tokens.clear()
-        self._decoder, self._decoded_count = self._services.create_decoder(self._record), 0
-        self._services.claims.request_generation(stream_id, station)
+        self._is_following = self._is_delegated = True
+        self._discard_generation()
+        self._services.claims.request_generation(stream_id, station, self._admission)
         return True
 
     def _register_connection(self, connection: StreamConnection) -> None:
@@ -323,8 +348,10 @@ class ActiveStream:
             generation.stop()
             self._pack_unfinished_stream()
         if had_claim:
+            error = error if generation or self._is_requested else None
+            expects_reconnect = self._is_following and self._has_reconnected
             self._services.claims.release_claim(
-                self._entries.stream_id, error if generation or self._is_requested else None
+                StreamRelease(self._entries.stream_id, error, expects_reconnect)
             )
 
     def _update_connections(self, is_cancelled: bool = False) -> None:
@@ -472,6 +499,8 @@ class ActiveStream:
             if self._unsaved_tokens and not self._verify_token(self._unsaved_tokens.pop(0), saved):
                 return
             self._add_saved_tokens([saved], [value])
+            if self._is_following:
+                self._admission, self._is_in_transit = Admission.COMPLETE, False
         self._update_connections(page.is_cancelled and not page.has_more)
         self._close_if_unused()
         self._confirm_progress()
@@ -491,8 +520,9 @@ class ActiveStream:
         self._decoded_count = len(self._saved_tokens)
 
     def _can_follow(self) -> bool:
+        """A drained station only continues to follow."""
         has_generator = self._services.claims.get_saved_count(self._entries.stream_id) is not None
-        return has_generator and not self._services.generator.is_drained
+        return has_generator and (self._is_following or not self._services.generator.is_drained)
 
     def _claim_stream(self) -> None:
         """Follow the station that generates the stream, or else generate it here."""
@@ -501,7 +531,7 @@ class ActiveStream:
             if not self._is_following:
                 self._is_following = True
                 self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
-                self.handle_admitted()
+                self._start_connections()
         elif is_awaited or not self._is_following:
             self._start_generation()
             self._is_following = self._is_admitted = self._is_delegated = False
@@ -511,9 +541,13 @@ class ActiveStream:
 
     def _start_generation(self) -> None:
         token_ids = [saved.token.token_id for saved in self._saved_tokens]
-        self._progress_count = 0
+        self._progress_count, self._is_in_transit = 0, False
         self._generation = self._services.generator.start_generation(
-            self._entries.stream_id, replace(self._request, was_admitted=True), token_ids, self
+            self._entries.stream_id,
+            replace(self._request, was_admitted=True),
+            token_ids,
+            self,
+            self._admission,
         )
 
     def _confirm_progress(self) -> None:

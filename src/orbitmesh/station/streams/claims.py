@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.stream_messages import (
+    Admission,
     GenerationAdmitted,
     GenerationProgress,
     GenerationRequest,
@@ -15,7 +16,6 @@ from orbitmesh.protocol.stream_messages import (
     StreamClaims,
     StreamRelease,
 )
-from orbitmesh.protocol.streams import StreamError
 from orbitmesh.routing.network import Network
 
 RENEWAL_INTERVAL_S = 0.5
@@ -36,11 +36,11 @@ class ClaimTable:
         environment: Environment,
         network: Network,
         list_claims: Callable[[], dict[str, int | None]],
-        handle_change: Callable[[str, StreamError | None], None],
+        handle_change: Callable[[str, StreamRelease | None], None],
     ) -> None:
         """list_claims returns this station's StreamClaims.saved_counts.
 
-        handle_change receives a stream id after each message about it or expiry, and StreamRelease.error.
+        handle_change receives a stream id after each message about it or expiry, and any ended claim.
         """
         self._environment = environment
         self._network = network
@@ -80,10 +80,10 @@ class ClaimTable:
             values = values if sum(map(len, values)) <= MAX_ANNOUNCED_BYTES else []
             self._network.send(station, SavedTokens(stream_id, len(saved_values), values))
 
-    def request_generation(self, stream_id: str, station: int) -> None:
+    def request_generation(self, stream_id: str, station: int, admission: Admission) -> None:
         """Follow station, which counts as the stream's generator until its claim is overdue."""
         self.announce_claim(stream_id, None)
-        self._network.send(station, GenerationRequest(stream_id))
+        self._network.send(station, GenerationRequest(stream_id, admission))
         self._claims.setdefault(stream_id, {})[station] = _Claim(0, self._environment.now + CLAIM_LIFETIME_S)
 
     def announce_admission(self, stream_id: str) -> None:
@@ -94,8 +94,8 @@ class ClaimTable:
         for station in self._get_claims(stream_id):
             self._network.send(station, GenerationProgress(stream_id))
 
-    def release_claim(self, stream_id: str, error: StreamError | None) -> None:
-        self._network.send_to_stations(StreamRelease(stream_id, error))
+    def release_claim(self, release: StreamRelease) -> None:
+        self._network.send_to_stations(release)
 
     def _get_claims(self, stream_id: str) -> Mapping[int, _Claim]:
         return self._claims.get(stream_id, {})
@@ -118,14 +118,15 @@ class ClaimTable:
         if claims.pop(station, None):
             if not claims:
                 del self._claims[message.stream_id]
-            self._handle_change(message.stream_id, message.error)
+            self._handle_change(message.stream_id, message)
 
     def _renew_claims(self) -> None:
         now = self._environment.now
         self._environment.call_at(now + RENEWAL_INTERVAL_S, self._renew_claims)
         for stream_id, claims in list(self._claims.items()):
             for station in [key for key, claim in claims.items() if claim.expiry_time <= now]:
-                self._remove_claim(station, StreamRelease(stream_id, None))
+                was_follower = claims[station].saved_count is None
+                self._remove_claim(station, StreamRelease(stream_id, None, expects_reconnect=was_follower))
         if saved_counts := self._list_claims():
             self._network.send_to_stations(StreamClaims(saved_counts))
         self.decoding_stream_count = sum(map(bool, saved_counts.values())) + sum(

@@ -3,7 +3,7 @@
 from functools import partial
 
 from orbitmesh.protocol.checksums import DamagedValueError
-from orbitmesh.protocol.stream_messages import GenerationRequest, StreamRelease
+from orbitmesh.protocol.stream_messages import Admission, GenerationRequest, StreamRelease
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.protocol.transactions import TransactionResult
 from orbitmesh.routing.network import Network
@@ -14,7 +14,7 @@ from orbitmesh.station.streams.services import StreamServices
 
 
 class DelegationServer:
-    """A request carries only the stream's id. The prompt and the tokens are read from the store."""
+    """A request carries the stream's id and admission. The prompt and the tokens are read from the store."""
 
     def __init__(self, services: StreamServices, registry: StreamRegistry, network: Network) -> None:
         self._services = services
@@ -26,11 +26,13 @@ class DelegationServer:
         entries = StreamEntries(request.stream_id)
         self._services.committer.submit_transaction(
             entries.build_read_request(),
-            partial(self._start_stream, station, entries),
+            partial(self._start_stream, station, entries, request.admission),
             partial(self._refuse_request, station, entries),
         )
 
-    def _start_stream(self, station: int, entries: StreamEntries, result: TransactionResult) -> None:
+    def _start_stream(
+        self, station: int, entries: StreamEntries, admission: Admission, result: TransactionResult
+    ) -> None:
         try:
             record = decode_record(self._services, entries, result.values)
         except DamagedValueError as error:
@@ -41,7 +43,7 @@ class DelegationServer:
         elif entries.is_erased(result.values):
             self._refuse_request(station, entries, None)
         else:
-            self._registry.get_active_stream(entries.stream_id, record).generate_for_follower()
+            self._registry.get_active_stream(entries.stream_id, record).generate_for_follower(admission)
 
     def _refuse_request(self, station: int, entries: StreamEntries, error: StreamError | None) -> None:
         self._network.send(station, StreamRelease(entries.stream_id, error))

@@ -12,6 +12,7 @@ from orbitmesh.protocol.streams import StreamError
 STREAM_NOT_FOUND = StreamError("stream_not_found", "The stream does not exist, was deleted, or has expired.")
 NO_LINK = StreamError("no_lane_available", "This station has no link, and no other station can generate.")
 """Ends a generation that another station can continue. A client gets it only if none has."""
+DRAINED_ERROR = StreamError("no_lane_available", "This station is drained. Retry or resume at another one.")
 
 _logger = logging.getLogger(__name__)
 

@@ -12,7 +12,7 @@ from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
-from orbitmesh.protocol.stream_messages import GenerationAdmitted, GenerationProgress
+from orbitmesh.protocol.stream_messages import GenerationAdmitted, GenerationProgress, StreamRelease
 from orbitmesh.protocol.streams import RequestPredicate, StreamError, StreamListener, StreamRequest
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
@@ -245,9 +245,9 @@ class StreamManager:
         if stream := self._streams.get(message.stream_id):
             stream.record_progress()
 
-    def _handle_claim_change(self, stream_id: str, error: StreamError | None) -> None:
+    def _handle_claim_change(self, stream_id: str, release: StreamRelease | None) -> None:
         if stream := self._streams.get(stream_id):
-            stream.handle_claim_change(error)
+            stream.handle_claim_change(release)
 
     def _check_timeouts(self) -> None:
         self._environment.call_at(self._environment.now + TIMEOUT_CHECK_INTERVAL_S, self._check_timeouts)

@@ -11,6 +11,7 @@ from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import FinishReason, GenerationListener, StreamRequest
 from orbitmesh.station.streams.claims import ClaimTable
 from orbitmesh.station.streams.connection import StreamConnection
@@ -57,6 +58,10 @@ class TokenGenerator(Protocol):
     def is_drained(self) -> bool: ...
 
     @property
+    def has_drain_expired(self) -> bool:
+        """Whether the station has been drained for so long that its streams must end."""
+
+    @property
     def lacks_link(self) -> bool: ...
 
     def has_limited_request(self, scope: str) -> bool:
@@ -74,12 +79,16 @@ class TokenGenerator(Protocol):
     ) -> int | None:
         """Return another station that can continue a generation that ended with NO_LINK, if there is one."""
 
+    def hold_admission(self, stream_id: str, scope: str) -> None:
+        """Count a stream that is between two generations against max_streams. Repeat until it has one."""
+
     def start_generation(
         self,
         stream_id: str,
         request: StreamRequest,
         generated_token_ids: Sequence[int],
         listener: GenerationListener,
+        admission: Admission = Admission.NONE,
     ) -> GenerationHandle: ...
 
 

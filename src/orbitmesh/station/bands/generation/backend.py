@@ -74,12 +74,12 @@ class BandBackend:
 
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, BandGeneration)
-        if not (generation.has_output or self._may_request_slot(generation)):
+        if not (generation.is_resume or self._may_request_slot(generation)):
             return False
         generation.start(self._services)
         self._generations[generation.key] = generation
         anchor = -1 if generation.is_stopped else generation.anchor
-        generation.cell = self._chooser.choose_cell(generation.request, anchor, generation.has_output)
+        generation.cell = self._chooser.choose_cell(generation.request, anchor, generation.is_resume)
         self._clients[generation.cell].stream_count += 1
         generation.report_change()
         return True
@@ -181,7 +181,7 @@ class BandBackend:
         key, now = generation.key, self._environment.now
         if now < self._move_times.get(key, -math.inf) + MOVE_INTERVAL_S:
             return
-        cell = self._chooser.find_other_cell(generation.request, generation.cell, generation.has_output)
+        cell = self._chooser.find_other_cell(generation.request, generation.cell, generation.is_resume)
         if cell is not None:
             self._previous_cells[key] = (self._previous_cells.get(key, set()) | {generation.cell}) - {cell}
             generation.cell, self._move_times[key] = cell, now

@@ -148,7 +148,7 @@ class BandGeneration(GenerationBase):
             0 if self.phase is Phase.DECODING else self._prefill.count_own_positions(),
             self._prefill.job_number,
             self.anchor,
-            self.has_output,
+            self.is_resume,
             self._ready_holders,
             self._placement,
             self.request.scope,
