@@ -15,6 +15,7 @@ from orbitmesh.station.streams.usage_ledger import SETTLEMENT_BATCH_SIZE
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import channel as etcd_channel
 from orbitmesh.store.etcd import client as etcd_client
+from orbitmesh.store.etcd.members import DEFAULT_QUOTA_BYTES
 from tests.station.test_settler import read_settled_counts
 from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
 from tests.support.stream_cluster import FakeStation, StreamCluster, create_request, list_token_keys
@@ -212,3 +213,21 @@ def test_snapshot_is_of_one_moment_while_writes_continue(client, runner, execute
     pages = runner.run(read_pages())
     assert len(pages) > 2
     assert sorted(entry for page in pages for entry in page.items()) == sorted(entries.items())
+
+
+def test_bulk_transaction_applies_only_within_its_share_of_the_quota(store, execute):
+    space = execute(Transaction(bulk_bytes=0))[0].space
+    assert 0 < space.used_bytes < space.quota_bytes
+    assert not store.tls or space.quota_bytes == DEFAULT_QUOTA_BYTES
+    results = execute(
+        Transaction(writes={"a": b"small"}, bulk_bytes=5),
+        Transaction(writes={"b": b""}, delete_prefixes=("a",), read_prefixes=("a",), bulk_bytes=2**62),
+        Transaction(writes={"c": b"token"}),
+    )
+    assert [(each.succeeded, each.space is None) for each in results] == [
+        (True, False),
+        (False, False),
+        (True, True),
+    ]
+    assert results[1].values == {"a": b"small"}
+    assert read_prefix(execute) == {"a": b"small", "c": b"token"}

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import sqlite3
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
@@ -9,7 +10,7 @@ from itertools import islice
 from pathlib import Path
 
 from orbitmesh.errors import UsageError
-from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.protocol.transactions import StoreSpace, Transaction, TransactionResult
 from orbitmesh.store.interface import ACCEPT_OPTION, StoreUnavailableError, get_key_range, get_read_range
 
 SCHEMA_VERSION = 2
@@ -88,7 +89,7 @@ class SqliteStore:
                 results = [self._apply_transaction(transaction) for transaction in transactions]
                 if is_changed := self._connection.total_changes != change_count:
                     self._connection.execute("UPDATE version SET revision = ?", (self.revision + 1,))
-        except sqlite3.Error as error:
+        except (sqlite3.Error, OSError) as error:
             raise StoreUnavailableError(f"SQLite failed: {error}") from error
         self.revision += is_changed
         return results
@@ -158,13 +159,25 @@ class SqliteStore:
         for prefix in transaction.read_prefixes:
             entries = _read_range(self._connection, *get_read_range(transaction, prefix))
             rows += islice(entries, transaction.read_limit or None)
-        succeeded = all(self._get_value(key) == value for key, value in transaction.conditions.items())
+        space = None if transaction.bulk_bytes is None else self._measure_space()
+        succeeded = (space is None or space.can_hold(transaction)) and all(
+            self._get_value(key) == value for key, value in transaction.conditions.items()
+        )
         if succeeded:
             for prefix in transaction.delete_prefixes:
                 execute("DELETE FROM entries WHERE key >= ? AND key < ?", get_key_range(prefix))
             for key, value in transaction.writes.items():
                 execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key.encode(), value))
-        return TransactionResult(succeeded, {key.decode(): value for key, value in sorted(rows)})
+        return TransactionResult(succeeded, {key.decode(): value for key, value in sorted(rows)}, space)
+
+    def _measure_space(self) -> StoreSpace:
+        page_bytes, page_count, free_count, max_count = (
+            self._connection.execute(f"PRAGMA {name}").fetchone()[0]
+            for name in ("page_size", "page_count", "freelist_count", "max_page_count")
+        )
+        if self._opened_status:
+            max_count = min(max_count, page_count + shutil.disk_usage(self._path).free // page_bytes)
+        return StoreSpace(max_count * page_bytes, (page_count - free_count) * page_bytes)
 
     def _get_value(self, key: str) -> bytes | None:
         start = key.encode()

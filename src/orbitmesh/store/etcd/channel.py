@@ -30,6 +30,11 @@ class EtcdChannel:
         self._member_index = random.randrange(len(addresses))
         self._connections: list[MemberConnection] = []
 
+    @property
+    def member_address(self) -> str:
+        """The address that the next call tries first."""
+        return self._addresses[self._member_index]
+
     async def call_method(
         self,
         method: str,

@@ -6,10 +6,13 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.etcd.channel import EtcdChannel
 from orbitmesh.store.etcd.compaction import CompactionPostponement, compact_periodically
 from orbitmesh.store.etcd.log import LogPosition
+from orbitmesh.store.etcd.space import SpaceReader
 from orbitmesh.store.etcd.tls import TlsFiles
 from orbitmesh.store.interface import (
     EXTERNAL_STORE_NAME,
@@ -66,10 +69,28 @@ class EtcdStoreClient:
         self._addresses = addresses
         self._tls = tls
         self._channel = EtcdChannel(addresses, tls)
+        self._space_reader = SpaceReader(self._channel, tls)
         self._revision = 0
         self._compaction_task: asyncio.Task[None] | None = None
 
     async def execute(self, transactions: list[Transaction]) -> list[TransactionResult]:
+        if all(each.bulk_bytes is None for each in transactions):
+            return await self._execute_batches(transactions)
+        space = await self._space_reader.read_space()
+        results = await self._execute_batches(
+            [
+                each if space.can_hold(each) else replace(each, writes={}, delete_prefixes=())
+                for each in transactions
+            ]
+        )
+        return [
+            result
+            if each.bulk_bytes is None
+            else TransactionResult(result.succeeded and space.can_hold(each), result.values, space)
+            for each, result in zip(transactions, results, strict=True)
+        ]
+
+    async def _execute_batches(self, transactions: list[Transaction]) -> list[TransactionResult]:
         results: list[TransactionResult] = []
         namespace = self._root + _ENTRY_PREFIX
         for batch in split_transactions(transactions):
