@@ -16,7 +16,7 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.host.state_directory import StateDirectory, StoreAccess
 from orbitmesh.runtime.launcher.store import exports
 from orbitmesh.runtime.launcher.store.backups import create_backup
-from orbitmesh.runtime.launcher.store.restores import read_pending_store_id
+from orbitmesh.runtime.launcher.store.restores import read_pending_store_id, stage_restore
 from orbitmesh.store.backup import read_backup
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import log as etcd_log
@@ -84,7 +84,9 @@ def read_entries(path):
 def host(request, tmp_path, monkeypatch):
     with asyncio.Runner() as runner:
         host = Host(tmp_path, request.param, runner.run)
-        monkeypatch.setattr(exports, "StateDirectory", lambda _: host.state)  # This process has its lock.
+        monkeypatch.setattr(
+            exports, "StateDirectory", lambda *_, **__: host.state
+        )  # This process has its lock.
         with closing(host.store):
             host.write_entries(FIRST_ENTRIES)
             yield host
@@ -153,6 +155,21 @@ def test_old_data_needs_consent(host, tmp_path):
     exports.stage_stale_store(host.state, "", None)
     assert read_pending_store_id(host.state.get_pending_restore_path()) not in ("", STORE_ID)
     assert read_entries(host.state.get_pending_restore_path()) == old_entries
+
+
+@BACK_ENDS
+def test_restore_of_an_export_that_is_behind_the_witness_needs_consent(host):
+    """The export's own host has not witnessed the later write."""
+    host.store.close()
+    host.export_entries()
+    stage_restore(host.state, host.backup_path)
+    (pending_path := host.state.get_pending_restore_path()).unlink()
+    host.witness.record_evidence(Evidence(10**6))
+    with pytest.raises(UsageError, match=r"lacks confirmed writes .* --accept-data-loss"):
+        stage_restore(host.state, host.backup_path)
+    assert not pending_path.exists()
+    stage_restore(host.state, host.backup_path, is_loss_accepted=True)
+    assert read_entries(pending_path) == host.confirmed
 
 
 @ETCD

@@ -13,7 +13,7 @@ from orbitmesh.runtime.host.cluster_file import Host
 from orbitmesh.runtime.host.state_directory import ReleasedIdentity, StateDirectory
 from orbitmesh.runtime.launcher.store.agreement import ColdStart, StoreClaim
 from orbitmesh.runtime.launcher.store.host_store import HostStore, prepare_store_files
-from orbitmesh.runtime.launcher.store.restores import stage_restore
+from orbitmesh.runtime.launcher.store.restores import stage_empty_store
 from orbitmesh.store.witness import Evidence, Witness
 
 HOSTS = tuple(Host(name=name, address="127.0.0.1") for name in "ab")
@@ -54,7 +54,7 @@ def test_directory_does_not_keep_a_mistyped_id_of_an_external_store(tmp_path):
 def test_migrated_external_store_has_one_id(tmp_path):
     state, layout = StateDirectory(tmp_path), create_layout(2, "etcd://127.0.0.1:1")
     state.manifest.preloaded_digest, state.manifest.store = "ab", layout.store
-    state.manifest.store_identity = ReleasedIdentity("cd")
+    state.manifest.version, state.manifest.store_identity = 3, ReleasedIdentity("cd")
     prepare_store_files(layout, MagicMock(accept_stale_store=False), state)
     assert state.find_store_id() == "v1-external-0"
     with pytest.raises(UsageError, match="no host's --state-directory has that store"):
@@ -73,19 +73,37 @@ def test_accepted_loss_holds_for_one_start_and_a_restore_until_it_is_loaded(tmp_
         return state.get_pending_restore_path().exists()
 
     assert has_pending_restore(True) and not has_pending_restore(False)
-    stage_restore(state, None)
+    stage_empty_store(state)
     assert has_pending_restore(False)
 
 
 def test_staged_restore_of_a_returning_host_is_neither_claimed_nor_kept(tmp_path):
     state = StateDirectory(tmp_path)
     state.manifest.store_id = "aaaaaaaa"
-    stage_restore(state, None)
+    stage_empty_store(state)
     host_store = open_host_store(state, create_layout(1), "aaaaaaaa")
     assert not host_store.get_claim().has_pending_restore
     host_store.save_store_id()
     assert not state.get_pending_restore_path().exists()
     assert (tmp_path / "cancelled-restore").exists()
+
+
+def test_interrupted_first_start_is_not_taken_for_an_earlier_release(tmp_path):
+    state = StateDirectory(tmp_path)
+    state.manifest.preloaded_digest = "incomplete"
+    state.save_manifest()
+    prepare_store_files(create_layout(2), MagicMock(accept_stale_store=False), state)
+    assert state.find_store_id() == ""
+
+
+def test_lost_manifest_is_rebuilt_with_the_store_of_the_last_start(tmp_path):
+    state = StateDirectory(tmp_path)
+    for store_id in ("aaaaaaaa", "bbbbbbbb", "cccccccc"):
+        Witness(path=state.get_witness_path(store_id)).record_evidence(Evidence(5))
+    with pytest.raises(UsageError, match="give --store-id"):
+        state.find_store_id()
+    open_host_store(state, create_layout(1), "bbbbbbbb")
+    assert (state.read_manifest().store_id, state.find_store_id()) == ("", "bbbbbbbb")
 
 
 def test_export_refuses_a_directory_without_the_store_that_the_environment_names(tmp_path):

@@ -16,7 +16,7 @@ from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.host.state_directory import Manifest, StateDirectory
 from orbitmesh.runtime.launcher.store.backup_models import find_last_epoch
 from orbitmesh.runtime.launcher.store.initialization import EPOCH_GAP, initialize_store
-from orbitmesh.runtime.launcher.store.restores import read_pending_store_id, stage_restore
+from orbitmesh.runtime.launcher.store.restores import read_pending_store_id, stage_empty_store, stage_restore
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.station.streams.records import SavedToken, encode_struct
 from orbitmesh.store.backup import is_store_initialized
@@ -78,7 +78,7 @@ def list_lane_models(cluster):
 
 def test_empty_restore_equals_a_first_bootstrap(state, deployment, initialize):
     store, expected = SqliteStore(":memory:"), SqliteStore(":memory:")
-    stage_restore(state, None)
+    stage_empty_store(state)
     initialize(create_async_client(store))
     expected.execute(deployment.create_bootstrap_transactions())
     assert read_entries(store) == read_entries(expected)
@@ -143,7 +143,7 @@ def test_each_staging_draws_an_id_and_an_earlier_release_has_none(state, initial
     write_format_1(STREAM_ENTRIES, path)
     with pytest.raises(UsageError, match=f"run `orbitmesh restore {path}"):
         read_pending_store_id(path)
-    first_id, second_id = stage_restore(state, path), stage_restore(state, path)
+    first_id, second_id = stage_restore(state, path)[0], stage_restore(state, path)[0]
     assert first_id != second_id == read_pending_store_id(path)
     initialize(create_async_client(store))
     assert read_entries(store, "streams/") == STREAM_ENTRIES

@@ -16,11 +16,13 @@ from orbitmesh.runtime.host.state_directory import DATABASE_NAME, StateDirectory
 from orbitmesh.runtime.host.store_migration import migrate_store
 from orbitmesh.runtime.launcher.store.agreement import StoreClaim
 from orbitmesh.runtime.launcher.store.host_store import HostStore, prepare_store_files
+from orbitmesh.runtime.launcher.store.restores import stage_restore
+from orbitmesh.store.backup import write_backup
 from orbitmesh.store.embedded.sqlite import SqliteStore
 from orbitmesh.store.etcd.channel import request_peer_port
 from orbitmesh.store.etcd.tls import get_host_files
 from orbitmesh.store.interface import StoreUnavailableError
-from orbitmesh.store.witness import Evidence, Witness
+from orbitmesh.store.witness import Evidence, StorePosition, Witness
 from tests.store.test_etcd_faults import change_disk, get_waiting_reason, start_members
 from tests.store.test_member_logs import execute_transaction
 from tests.store.test_store_migration import open_directory
@@ -134,7 +136,6 @@ def test_store_that_is_unused_or_partly_restored_is_refused(tmp_path, entries):
     asyncio.run(host_store.ensure_initialized(create_async_client(store), MagicMock()))
 
 
-@pytest.mark.xfail(strict=True, raises=UsageError, reason="The first host's claim is outdated")
 def test_host_that_learns_a_new_store_from_a_follower_waits_for_its_initialization(tmp_path):
     first, second, third = (create_host_store(StateDirectory(tmp_path / host.name), host) for host in HOSTS)
     third.record_peer_claim(HOSTS[0], first.get_claim())
@@ -147,6 +148,22 @@ def test_host_that_learns_a_new_store_from_a_follower_waits_for_its_initializati
     asyncio.run(third.open_store(third.choose_store()))
     with pytest.raises(StoreUnavailableError):
         asyncio.run(third.ensure_initialized(create_async_client(SqliteStore(":memory:")), MagicMock()))
+
+
+def test_export_that_is_behind_a_peers_witness_stops_the_start_until_the_loss_is_accepted(tmp_path):
+    """The restoring host's own witness is as old as the export."""
+    states = [create_directory(tmp_path / host.name, "current") for host in HOSTS]
+    Witness(path=states[2].get_witness_path(STORE_ID)).record_evidence(Evidence(6))
+    with (path := tmp_path / "export").open("wb") as file:
+        asyncio.run(write_backup(None, file, StorePosition(STORE_ID, 5)))
+
+    def start_hosts(is_loss_accepted):
+        store_id, _ = stage_restore(states[0], path, is_loss_accepted)
+        open_stores([create_host_store(*pair, store_id) for pair in zip(states, HOSTS, strict=True)])
+
+    with pytest.raises(UsageError, match=r"lacks confirmed writes up to revision 6.*--accept-data-loss"):
+        start_hosts(is_loss_accepted=False)
+    start_hosts(is_loss_accepted=True)
 
 
 def test_member_accepts_no_host_of_another_store_or_cluster_file(tmp_path, monkeypatch):

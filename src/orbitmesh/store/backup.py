@@ -2,23 +2,27 @@
 
 The file is gzip, which detects damage and truncation: a header, then pages of entries. A page is a 32-bit
 length and a MessagePack map, and an empty page is the last. Format 1 has no key under CONTROL_PREFIX.
+An export that claims to have every confirmed write has its own header, and its position before the pages.
 """
 
 import gzip
 import zlib
 from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager
 from io import BufferedReader
 from pathlib import Path
-from typing import BinaryIO, Protocol
+from typing import BinaryIO, Protocol, TypeVar
 
 import msgspec
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.lane_records import CONTROL_PREFIX, DEPLOYMENT_KEY, LAST_EPOCH_KEY
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.store.witness import StorePosition
 
 BACKUP_HEADER = b"orbitmesh backup 2\n"
 FORMAT_1_HEADER = b"orbitmesh backup 1\n"
+EXPORT_HEADER = b"orbitmesh export 1\n"
 PENDING_HEADER_PREFIX = b"orbitmesh pending restore 1 "
 """A pending restore is a line with this prefix and the new store's id, and then a backup or nothing."""
 _RELEASED_PREFIX = "control/"
@@ -27,6 +31,7 @@ _RELEASED_RESTORE_KEY = _RELEASED_PREFIX + "restore"
 _LENGTH_BYTES = 4
 _MAX_HEADER_BYTES = 200
 _MAX_PAGE_BYTES = 2**30
+Value = TypeVar("Value")
 
 
 class StoreReader(Protocol):
@@ -37,23 +42,42 @@ class StoreReader(Protocol):
     def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]: ...
 
 
-async def write_backup(store: StoreReader | None, file: BinaryIO) -> int:
-    """Return the number of entries written, which is 0 without a store. Raises StoreUnavailableError."""
-    entry_count = 0
+class BackupWriter:
+    def __init__(self, archive: gzip.GzipFile) -> None:
+        self._archive = archive
+        self.entry_count = 0
+
+    def write_page(self, page: dict[str, bytes]) -> None:
+        if entries := {key: value for key, value in page.items() if not _is_obsolete(key)}:
+            _write_frame(self._archive, entries)
+            self.entry_count += len(entries)
+
+
+@contextmanager
+def create_backup_writer(file: BinaryIO, position: StorePosition | None) -> Iterator[BackupWriter]:
+    """The backup is readable only if the block completes."""
     with gzip.GzipFile("", "wb", compresslevel=1, fileobj=file) as archive:
+        archive.write(EXPORT_HEADER if position else BACKUP_HEADER)
+        if position:
+            _write_frame(archive, position)
+        yield BackupWriter(archive)
+        _write_frame(archive, {})
 
-        def write_page(page: dict[str, bytes]) -> None:
-            data = msgspec.msgpack.encode(page)
-            archive.write(len(data).to_bytes(_LENGTH_BYTES) + data)
 
-        archive.write(BACKUP_HEADER)
+async def write_backup(
+    store: StoreReader | None, file: BinaryIO, position: StorePosition | None = None
+) -> int:
+    """Return the number of entries written, which is 0 without a store. Raises StoreUnavailableError."""
+    with create_backup_writer(file, position) as writer:
         if store is not None:
             async for page in store.read_snapshot():
-                if entries := {key: value for key, value in page.items() if not _is_obsolete(key)}:
-                    write_page(entries)
-                    entry_count += len(entries)
-        write_page({})
-    return entry_count
+                writer.write_page(page)
+    return writer.entry_count
+
+
+def _write_frame(archive: gzip.GzipFile, value: object) -> None:
+    data = msgspec.msgpack.encode(value)
+    archive.write(len(data).to_bytes(_LENGTH_BYTES) + data)
 
 
 def _is_obsolete(key: str) -> bool:
@@ -69,31 +93,56 @@ async def is_store_initialized(store: StoreReader) -> bool:
 
 def read_pending_header(file: BufferedReader) -> str:
     """Consume the first line of a pending restore, and return its store id. Return "" for any other file."""
-    if not file.peek().startswith(PENDING_HEADER_PREFIX):
+    if not file.peek().startswith(PENDING_HEADER_PREFIX[:1]):  # A pipe may have only one byte so far.
         return ""
     return file.readline(_MAX_HEADER_BYTES).removeprefix(PENDING_HEADER_PREFIX).decode("latin-1").strip()
 
 
-def read_backup(path: Path) -> Iterator[dict[str, bytes]]:
-    """Yield the pages. The file is known to be intact only after the last one."""
-    try:
-        with path.open("rb") as file, gzip.open(file) as archive:
+class BackupReader:
+    """Reads a file once, from its start to its end, so it may be a pipe. Methods raise UsageError."""
+
+    def __init__(self, path: Path, file: BufferedReader) -> None:
+        self._path = path
+        self._archive = gzip.GzipFile(fileobj=file)
+        with _convert_read_error(path):
             read_pending_header(file)
-            if archive.read(len(BACKUP_HEADER)) not in (BACKUP_HEADER, FORMAT_1_HEADER):
+            header = self._archive.readline(_MAX_HEADER_BYTES)
+            if header not in (BACKUP_HEADER, FORMAT_1_HEADER, EXPORT_HEADER):
                 raise OSError(f"it does not start with {BACKUP_HEADER.decode().strip()!r}")
-            while True:
-                length = min(int.from_bytes(archive.read(_LENGTH_BYTES)), _MAX_PAGE_BYTES)
-                if not (page := msgspec.msgpack.decode(archive.read(length), type=dict[str, bytes])):
-                    break
+            self.position = self._read_frame(StorePosition) if header == EXPORT_HEADER else None
+
+    def read_pages(self) -> Iterator[dict[str, bytes]]:
+        """The file is known to be intact only after the last page."""
+        with _convert_read_error(self._path):
+            while page := self._read_frame(dict[str, bytes]):
                 yield page
-            if archive.read(1):  # Reading to the end verifies the checksum.
+            if self._archive.read(1):  # Reading to the end verifies the checksum.
                 raise OSError("data follows its last page")
+
+    def _read_frame(self, value_type: type[Value]) -> Value:
+        length = min(int.from_bytes(self._archive.read(_LENGTH_BYTES)), _MAX_PAGE_BYTES)
+        return msgspec.msgpack.decode(self._archive.read(length), type=value_type)
+
+
+@contextmanager
+def open_backup(path: Path) -> Iterator[BackupReader]:
+    """path may be a pending restore. Raises UsageError."""
+    with _convert_read_error(path):
+        file = path.open("rb")
+    with file:
+        yield BackupReader(path, file)
+
+
+def read_backup(path: Path) -> Iterator[dict[str, bytes]]:
+    with open_backup(path) as reader:
+        yield from reader.read_pages()
+
+
+@contextmanager
+def _convert_read_error(path: Path) -> Iterator[None]:
+    try:
+        yield
     except (OSError, EOFError, zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise UsageError(
             f"the backup {path} is unreadable ({error}); use a complete file from `orbitmesh backup`"
         ) from error
-
-
-def count_entries(path: Path) -> int:
-    """Verify the whole file, and return its number of entries."""
-    return sum(map(len, read_backup(path)))

@@ -6,6 +6,7 @@ from typing import Protocol
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 
 ACCEPT_OPTION = "--accept-stale-store"
+ACCEPT_LOSS_OPTION = "--accept-data-loss"
 RECOVERY_ADVICE = (
     "put a current disk back, or accept the loss of the later writes: stop every host, and run `orbitmesh "
     f"backup --offline` and `orbitmesh restore`, or on a single host start with {ACCEPT_OPTION}"

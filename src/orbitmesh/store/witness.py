@@ -9,7 +9,9 @@ import mmap
 import os
 import struct
 import zlib
+from collections.abc import Mapping
 from contextlib import suppress
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NamedTuple
 
@@ -41,6 +43,29 @@ class Evidence(NamedTuple):
 
     def merge_with(self, other: "Evidence") -> "Evidence":
         return Evidence(*map(max, self, other))
+
+
+class StorePosition(NamedTuple):
+    """How far a copy of a store has advanced."""
+
+    store_id: str
+    """A glob pattern, if the store is from an earlier release and has no name yet."""
+    revision: int = 0
+    log: LogPosition | None = None
+    """Only the data of a launched etcd member has one."""
+
+    def describe_loss(self, evidence_by_store: Mapping[str, Evidence]) -> str:
+        """Return which witnessed writes the copy lacks, as a predicate, or ""."""
+        for store_id, evidence in evidence_by_store.items():
+            if not (fnmatchcase(store_id, self.store_id) or fnmatchcase(self.store_id, store_id)):
+                continue
+            if self.revision < evidence.revision:
+                return f"lacks confirmed writes up to revision {evidence.revision}"
+            if self.log and not evidence.is_in_log(self.log):
+                return (
+                    f"lacks confirmed writes up to log term {evidence.log_term}, index {evidence.log_index}"
+                )
+        return ""
 
 
 class EvidenceTable:

@@ -1,6 +1,9 @@
 """`orbitmesh backup` and `orbitmesh restore`: copy the store, and create a new one from a copy."""
 
+import os
 import re
+import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -9,7 +12,7 @@ import typer
 from orbitmesh.cli.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption
 from orbitmesh.errors import UsageError
 
-FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup file.")]
+FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup file, or a pipe.")]
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -41,24 +44,30 @@ def back_up_store(
 
     if store_id and not re.fullmatch(STORE_ID_PATTERN, store_id):
         raise UsageError(f"--store-id is {store_id!r}; give the name of a directory in store-N")
+    report_file = sys.stdout
+    with suppress(OSError):  # file may be new.
+        if os.path.samestat(file.stat(), os.fstat(sys.stdout.fileno())):
+            report_file = sys.stderr
     if offline:
-        print(export_store(state_directory, file, store_id, accept_data_loss))
+        print(export_store(state_directory, file, store_id, accept_data_loss), file=report_file)
     elif accept_data_loss:
         raise UsageError("--accept-data-loss needs --offline")
     else:
-        print(f"wrote {create_backup(state_directory, file, store_id)} entries to {file}")
+        print(f"wrote {create_backup(state_directory, file, store_id)} entries to {file}", file=report_file)
 
 
 def restore_store(
-    file: FileArgument, state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY
+    file: FileArgument,
+    state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
+    accept_data_loss: Annotated[
+        bool, typer.Option("--accept-data-loss", help="Restore an export that lacks confirmed writes.")
+    ] = False,
 ) -> None:
     """Have a stopped or new cluster create a new store from a backup, at its next start."""
     from orbitmesh.runtime.host.state_directory import StateDirectory
     from orbitmesh.runtime.launcher.store.restores import stage_restore
-    from orbitmesh.store.backup import count_entries
 
-    entry_count = count_entries(file)
-    store_id = stage_restore(StateDirectory(state_directory), file)
+    store_id, entry_count = stage_restore(StateDirectory(state_directory), file, accept_data_loss)
     print(
         f"the next `orbitmesh up` in {state_directory} creates a new store with these {entry_count} entries; "
         f"on several hosts, start each with --store-id {store_id}"

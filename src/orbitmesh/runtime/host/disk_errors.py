@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import logging
+import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -22,10 +23,15 @@ Result = TypeVar("Result")
 
 @contextmanager
 def convert_full_disk_error(state_directory: Path) -> Iterator[None]:
-    """Raise UsageError instead of the OSError of a full disk."""
+    """Raise UsageError instead of the OSError of a full disk, or of a file of another user."""
     try:
         yield
     except OSError as error:
+        if isinstance(error, PermissionError) and error.filename:
+            raise UsageError(
+                f"--state-directory is {state_directory}: this user cannot access {error.filename} "
+                f"({error.strerror}); as root, run `chown -R {os.geteuid()} {state_directory}/`"
+            ) from error
         if error.errno not in (errno.ENOSPC, errno.EDQUOT):
             raise
         raise UsageError(

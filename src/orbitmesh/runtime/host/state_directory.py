@@ -16,6 +16,7 @@ import msgspec
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.runtime.common.disks import replace_file
+from orbitmesh.runtime.host.disk_errors import convert_full_disk_error
 from orbitmesh.runtime.host.options import EMBEDDED_STORE, MANAGED_ETCD_STORE
 from orbitmesh.scenario.nodes import STORE_COUNT
 from orbitmesh.store.etcd.members import DATA_DIRECTORY_NAME
@@ -81,12 +82,16 @@ def read_store_access(path: Path) -> StoreAccess:
             with suppress(BlockingIOError):
                 fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
                 raise ProcessLookupError("it is not locked")
-            return msgspec.json.decode((path / STORE_ACCESS_NAME).read_bytes(), type=StoreAccess)
+            return _decode_store_access(path)
     except (OSError, msgspec.DecodeError) as error:
         raise UsageError(
             f"--state-directory is {path}: no cluster is running there ({error}); give that of "
             "`orbitmesh up`, or add --offline"
         ) from error
+
+
+def _decode_store_access(path: Path) -> StoreAccess:
+    return msgspec.json.decode((path / STORE_ACCESS_NAME).read_bytes(), type=StoreAccess)
 
 
 def read_host_evidence(path: Path, store_id: str) -> Evidence:
@@ -96,25 +101,31 @@ def read_host_evidence(path: Path, store_id: str) -> Evidence:
     return reduce(Evidence.merge_with, map(read_evidence, witness_paths))
 
 
+def inherit_owner(path: Path) -> None:
+    """Give a new file the owner of its directory, whose service could not open a private file of root."""
+    if os.geteuid() == 0 and (parent := path.parent.stat()).st_uid != 0:
+        os.chown(path, parent.st_uid, parent.st_gid, follow_symlinks=False)
+
+
 class StateDirectory:
     """Private to its owner, and locked for as long as any process of the cluster lives."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_read_only: bool = False) -> None:
+        """With is_read_only, the directory must have a lock file, and stays unchanged."""
         self.path = path.absolute()
         try:
-            path.mkdir(parents=True, exist_ok=True)
-            if not (path / LOCK_NAME).exists() and any(path.iterdir()):
-                raise self._create_error("it holds other files; use an empty or new directory")
-            path.chmod(0o700)
-            descriptor = os.open(path / LOCK_NAME, os.O_CREAT | os.O_RDWR, 0o600)
+            if not is_read_only:
+                self._create_directory()
+            with convert_full_disk_error(path):
+                descriptor = os.open(path / LOCK_NAME, os.O_RDONLY if is_read_only else os.O_RDWR)
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise self._create_error("another cluster is using it; stop that or use another one") from error
         except OSError as error:
             raise self._create_error(f"{error.strerror}; use a writable directory") from error
-        self.manifest = self.read_manifest()
-        self.manifest.version = STATE_VERSION
-        self.manifest.etcd_port = self.manifest.etcd_port or self._recover_etcd_port()
+        with convert_full_disk_error(path):
+            self.manifest = self.read_manifest()
+            self.manifest.etcd_port = self.manifest.etcd_port or self._recover_etcd_port()
 
     def choose_store(self, store: str | None, is_single_host: bool) -> str:
         """Return the value of --store, which defaults to the directory's store and may not contradict it."""
@@ -160,6 +171,9 @@ class StateDirectory:
         """Return the id of the store that the directory has last served, or "". Raises UsageError."""
         store_ids = [self.manifest.store_id] if self.manifest.store_id else sorted(self.list_store_ids())
         if len(store_ids) > 1:
+            with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+                if (opened_id := _decode_store_access(self.path).store_id) in store_ids:
+                    return opened_id
             raise self._create_error(f"it does not record which of {store_ids} it serves; give --store-id")
         return store_ids[0] if store_ids else ""
 
@@ -187,6 +201,7 @@ class StateDirectory:
             directory.rmdir()
 
     def save_manifest(self) -> None:
+        self.manifest.version = STATE_VERSION
         self.write_json(MANIFEST_NAME, self.manifest)
 
     def save_store_access(self, access: StoreAccess) -> None:
@@ -194,6 +209,7 @@ class StateDirectory:
 
     def write_json(self, name: str, value: object) -> None:
         replace_file(self.path / name, msgspec.json.encode(value), self.path / f"{name}.partial")
+        inherit_owner(self.path / name)
 
     def read_manifest(self) -> Manifest:
         try:
@@ -219,6 +235,15 @@ class StateDirectory:
         paths = self.path.glob(f"store-*/{store_id}/{DATA_DIRECTORY_NAME}*")
         member_count = len({path.parent for path in paths})
         return self._recover_etcd_port(store_id) if 2 * member_count > STORE_COUNT else 0
+
+    def _create_directory(self) -> None:
+        self.path.mkdir(parents=True, exist_ok=True)
+        if not (lock_path := self.path / LOCK_NAME).exists():
+            if any(self.path.iterdir()):
+                raise self._create_error("it holds other files; use an empty or new directory")
+            lock_path.touch(0o600)
+            inherit_owner(lock_path)
+        self.path.chmod(0o700)
 
     def _recover_etcd_port(self, store_pattern: str = "**") -> int:
         """Return the first port according to the member lists in the etcd databases, or 0 without any."""

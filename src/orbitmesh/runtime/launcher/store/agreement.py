@@ -13,10 +13,15 @@ import msgspec
 
 from orbitmesh.errors import UsageError
 from orbitmesh.store.etcd.log import CommittedEntries
-from orbitmesh.store.witness import Evidence
+from orbitmesh.store.interface import ACCEPT_LOSS_OPTION
+from orbitmesh.store.witness import Evidence, StorePosition
 
 MAX_UNFINISHED_START_COUNT = 8
 """A host that is absent may have completed one of the latest. A crash loop must not grow the list."""
+LAGGING_EXPORT_ADVICE = (
+    "run `orbitmesh backup --offline` on every host, and restore the most advanced export, or give "
+    f"`orbitmesh restore` {ACCEPT_LOSS_OPTION}"
+)
 
 
 class ColdStart(msgspec.Struct, frozen=True, array_like=True):
@@ -40,6 +45,10 @@ class StoreClaim(msgspec.Struct, frozen=True):
     logs: tuple[CommittedEntries, ...] | None = None
     """Those of the host's etcd members, or None if unread. A host reads them once per launch, if starts
     has no completed one, or if a peer needs them. An open host sends them only to such a peer."""
+    export_position: StorePosition | None = None
+    """That of the export in its pending restore."""
+    evidence_by_store: dict[str, Evidence] = {}
+    """What the host had witnessed of each store before this launch."""
 
     @property
     def needs_logs(self) -> bool:
@@ -49,6 +58,10 @@ class StoreClaim(msgspec.Struct, frozen=True):
 
 def find_conflict(own: StoreClaim, peer: StoreClaim) -> str | None:
     """Return why the hosts cannot serve together, as a clause whose subject is the peer."""
+    if loss := _describe_export_loss(own, peer):
+        return f"has witnessed that the export in the pending-restore {loss}; {LAGGING_EXPORT_ADVICE}"
+    if loss := _describe_export_loss(peer, own):
+        return f"has a pending-restore whose export {loss}; {LAGGING_EXPORT_ADVICE}"
     if not (own.store_id and peer.store_id):
         return None
     if own.store_id != peer.store_id:
@@ -63,6 +76,16 @@ def find_conflict(own: StoreClaim, peer: StoreClaim) -> str | None:
             "lacks; put the right directories back, or give an empty one to each host with the wrong copy"
         )
     return None
+
+
+def _describe_export_loss(claim: StoreClaim, other: StoreClaim) -> str:
+    """Return which writes that other has witnessed the export of claim lacks, or "".
+
+    Once a host has opened the new store, the restore was checked, and its file may be that of an old disk.
+    """
+    has_opened = any(each.starts and each.store_id == claim.store_id for each in (claim, other))
+    position = claim.export_position
+    return position.describe_loss(other.evidence_by_store) if position and not has_opened else ""
 
 
 def _has_own_writes(claim: StoreClaim, other: StoreClaim) -> bool:

@@ -7,7 +7,7 @@ from typing import BinaryIO
 
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.host.state_directory import StoreAccess, read_host_evidence, read_store_access
-from orbitmesh.runtime.launcher.store.restores import create_file_atomically
+from orbitmesh.runtime.launcher.store.output_files import check_backup_path, create_output_file
 from orbitmesh.store.backup import is_store_initialized, write_backup
 from orbitmesh.store.client import StoreUnavailableError, create_store_client
 from orbitmesh.store.etcd.tls import TlsFiles
@@ -18,6 +18,7 @@ from orbitmesh.store.witness import Witness
 def create_backup(state_path: Path, backup_path: Path, store_id: str = "") -> int:
     """Copy the store of the cluster that runs in state_path, and return the number of entries."""
     access = read_store_access(state_path)
+    check_backup_path(backup_path, state_path)
     if store_id not in ("", access.store_id):
         raise UsageError(f"--store-id is {store_id}, and the cluster serves {access.store_id}; omit it")
     witness = Witness()
@@ -37,7 +38,7 @@ def create_backup(state_path: Path, backup_path: Path, store_id: str = "") -> in
         finally:
             await store.close()
 
-    with create_file_atomically(backup_path) as file:
+    with create_output_file(backup_path) as file:
         return asyncio.run(copy_entries(file))
 
 

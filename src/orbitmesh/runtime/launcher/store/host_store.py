@@ -30,11 +30,15 @@ from orbitmesh.runtime.host.state_directory import (
     StoreAccess,
     read_host_evidence,
 )
-from orbitmesh.runtime.host.store_migration import migrate_store
+from orbitmesh.runtime.host.store_migration import migrate_store, read_evidence_by_store
 from orbitmesh.runtime.launcher.store.agreement import ColdStart, StoreClaim, choose_store, find_conflict
 from orbitmesh.runtime.launcher.store.exports import stage_stale_store
 from orbitmesh.runtime.launcher.store.initialization import initialize_store, read_last_epoch
-from orbitmesh.runtime.launcher.store.restores import read_pending_store_id, stage_restore
+from orbitmesh.runtime.launcher.store.restores import (
+    read_pending_position,
+    read_pending_store_id,
+    stage_empty_store,
+)
 from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory
 from orbitmesh.store.backup import is_store_initialized
 from orbitmesh.store.client import DeferredStoreClient, StoreClient, create_store_client
@@ -188,7 +192,7 @@ class HostStore:
     async def open_store(self, chosen: StoreClaim) -> None:
         """Raises UsageError and OSError."""
         layout, state = self._layout, self._state
-        store_id = chosen.store_id or await self._find_external_store_id() or stage_restore(state, None)
+        store_id = chosen.store_id or await self._find_external_store_id() or stage_empty_store(state)
         for disk in self._retained_disks:
             disk.begin_retention()
         self._claim = replace(self._read_claim(store_id), is_open=True, logs=self._claim.logs)
@@ -219,7 +223,9 @@ class HostStore:
             await initialize_store(store, path, deployment, self._state.manifest, quota_bytes)
         # This precedes the read, because a host drops its claim once it has initialized the store.
         is_expected = self.describe_missing_hosts() or any(
-            claim.has_pending_restore for claim in self._peer_claims.values()
+            # The first host creates a new store, and its claim may be from before that.
+            claim.has_pending_restore or (host == self._layout.hosts[0] and not claim.store_id)
+            for host, claim in self._peer_claims.items()
         )
         if await is_store_initialized(store):
             self._has_served = True
@@ -355,7 +361,8 @@ class HostStore:
         with suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             data = (state.path / f"{STARTS_NAME}-{store_id}").read_bytes()
             starts = msgspec.json.decode(data, type=tuple[ColdStart, ...])
-        pending_id = read_pending_store_id(state.get_pending_restore_path())
+        pending_path = state.get_pending_restore_path()
+        pending_id = read_pending_store_id(pending_path)
         # Every name would open a migrated external store, each with witnesses of its own.
         is_external = self._is_external and store_id.split("-")[1:-1] in ([], [EXTERNAL_STORE_NAME])
         return StoreClaim(
@@ -365,6 +372,8 @@ class HostStore:
             has_pending_restore=store_id == pending_id,
             evidence=read_host_evidence(state.path, store_id),
             starts=starts,
+            export_position=read_pending_position(pending_path) if store_id == pending_id else None,
+            evidence_by_store=read_evidence_by_store(state),
         )
 
     def _add_logs_to_claim(self) -> list[MemberDisk]:

@@ -99,7 +99,7 @@ def _read_control_entries(path: Path, quota_bytes: int | None) -> dict[str, byte
     if quota_bytes is not None and byte_count > quota_bytes:
         raise UsageError(
             f"{QUOTA_VARIABLE} is {quota_bytes}, and the backup {path} holds {byte_count} bytes; "
-            "raise the quota, or delete that file"
+            "raise the quota, or move that file away to cancel the restore"
         )
     return entries
 

@@ -57,13 +57,19 @@ class _SqliteReader(NamedTuple):
             raise StoreUnavailableError(f"SQLite failed: {error}") from error
 
 
+def copy_sqlite_files(database_path: Path, temporary_directory: Path) -> Path:
+    """Return the path of the copy. Raises OSError."""
+    for path in database_path.parent.glob(f"{database_path.name}*"):
+        shutil.copyfile(path, temporary_directory / path.name)
+    return temporary_directory / database_path.name
+
+
 @asynccontextmanager
 async def open_sqlite_copy(database_path: Path, temporary_directory: Path) -> AsyncIterator[StoreCopy]:
     """Raises StoreUnavailableError, or OSError if the copy fails."""
-    for path in database_path.parent.glob(f"{database_path.name}*"):
-        shutil.copyfile(path, temporary_directory / path.name)
+    copied_path = copy_sqlite_files(database_path, temporary_directory)
     try:
-        store = SqliteStore(temporary_directory / database_path.name)
+        store = SqliteStore(copied_path)
     except UsageError as error:
         raise StoreUnavailableError(str(error.__cause__)) from error
     with closing(store):
