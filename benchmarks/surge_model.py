@@ -49,7 +49,7 @@ class Attempt:
     request: StreamRequest
     arrival_time: float
     deadline: float = math.inf
-    is_stopped = is_unplaced = is_retry = has_output = has_taken_seat = False
+    is_stopped = is_unplaced = is_retry = has_output = False
     stream_id, admission = "", Admission.NONE
 
 
@@ -69,7 +69,7 @@ class SurgeModel(FleetModel):
 
     def run_step(self):
         for queue in self._queues.values():
-            queue.serve_queue(may_preempt=False)
+            queue.serve_queue()
         super().run_step()
 
     def _start_turn(self, session):
@@ -85,7 +85,7 @@ class SurgeModel(FleetModel):
         session.start_time = math.inf
         self._queues[session.station].submit_generation(session.attempt)
 
-    def _try_start(self, attempt):
+    def _try_start(self, attempt, _has_victim):
         """As BandBackend.try_start."""
         session, unplaced = attempt.session, self._unplaced[attempt.session.station]
         offer = self._scheduler.create_message(session.station, {})

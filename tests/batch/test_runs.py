@@ -7,7 +7,7 @@ from orbitmesh.api.batch import limits, run
 from orbitmesh.api.batch.records import CONTENT_PREFIX, PAGE_BYTES, PREFIX, BatchRecord
 from orbitmesh.protocol.checksums import add_checksum
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.station.admission.tier_preemption import PREEMPTED_ERROR
+from orbitmesh.station.admission.preemption import TIER_ERROR
 from orbitmesh.station.streams.records import decode_struct
 from tests.support.batches import (
     COMPLETIONS_URL,
@@ -101,7 +101,7 @@ def test_preempted_lines_continue_and_appear_once(stations, client):
 
     def preempt_generation():
         for generation in [item for item in generations if not item.is_stopped and item.token_count > 1][:1]:
-            generation.fail(PREEMPTED_ERROR)
+            generation.fail(TIER_ERROR)
             preempted.append(generation)
         return len(preempted) >= 5
 

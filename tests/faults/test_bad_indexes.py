@@ -4,7 +4,7 @@ import pytest
 
 from orbitmesh.protocol.control_messages import BlockChunk, ChunkRequest, ReadinessQuery, ReadinessRequest
 from orbitmesh.protocol.kv_messages import RowRange, RowsRequest
-from orbitmesh.protocol.lane_messages import LaneLoads
+from orbitmesh.protocol.lane_messages import LaneLoads, RunOwner
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -31,10 +31,10 @@ MESSAGES = {
     "a delivered chunk beyond the block": BlockChunk("layer-0-attention", 1000, 1000, b""),
     "a host beyond the satellites": ReadinessQuery(0, 1, b"", [1, 1 << 20]),
     "a satellite as the station": ReadinessRequest(0, 1, b"", 1),
-    "a lane beyond the plan": LaneLoads([(1, 1, 0, 0, 0, 0, 0, 0)]),
-    "a negative lane": LaneLoads([(-1, 1, 0, 0, 0, 0, 0, 0)]),
-    "a negative load": LaneLoads([(0, -5, 0, 0, 0, 0, 0, 0)]),
-    "a load beyond int64": LaneLoads([(0, 1 << 63, 0, 0, 0, 0, 0, 0)]),
+    "a lane beyond the plan": LaneLoads([((1, 1, 0, 0, 0, 0, 0, 0), RunOwner())]),
+    "a negative lane": LaneLoads([((-1, 1, 0, 0, 0, 0, 0, 0), RunOwner())]),
+    "a negative load": LaneLoads([((0, -5, 0, 0, 0, 0, 0, 0), RunOwner())]),
+    "a load beyond int64": LaneLoads([((0, 1 << 63, 0, 0, 0, 0, 0, 0), RunOwner())]),
 }
 
 

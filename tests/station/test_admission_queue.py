@@ -1,5 +1,6 @@
 """The admission queue alone, on stations that share a fixed number of slots."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass
 from random import Random
@@ -11,6 +12,8 @@ from orbitmesh.protocol.accounts import Account, AccountTable
 from orbitmesh.protocol.admission_messages import CapacityShortage
 from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.protocol.tiers import FLEX_TIER, NO_TIER
+from orbitmesh.station.admission.preemption import Contender, VictimSearch
 from orbitmesh.station.admission.queue import (
     MAX_QUEUE_LENGTH,
     MAX_QUEUE_TIME_S,
@@ -29,11 +32,11 @@ class FakeGeneration:
     slot_count: int
     state: str = "waiting"
     is_unplaced: bool = False
-    has_taken_seat: bool = False
+    preemptible_tier: int = NO_TIER
+    needs_headroom: bool = False
     is_retry: bool = False
     stream_id: str = ""
     admission: Admission = Admission.NONE
-    blocking_scopes: frozenset = frozenset()
 
     @property
     def is_stopped(self):
@@ -50,10 +53,13 @@ class FakeNetwork:
         self.subscribe = self.handlers.__setitem__
         self.list_siblings = list
         self.send_to_stations = lambda message: mesh.messages.append((node_id, message))
+        self.send = lambda receiver, message: mesh.networks[receiver].handlers[type(message)](
+            node_id, message
+        )
 
 
 class SlotMesh:
-    """Delivers each message twice."""
+    """Owns the slots, as a scheduler does, and delivers each broadcast twice."""
 
     def __init__(self, slot_count, *accounts):
         self.slot_count = slot_count
@@ -61,6 +67,8 @@ class SlotMesh:
         self.generations, self.messages = [], []
         self.delivered_count = 0
         self.may_preempt = True
+        self.window_size = math.inf
+        self.admission_indexes = {}
         self.environments = [
             SimpleNamespace(node_id=node_id, now=0.0, random=Random(node_id)) for node_id in range(3)
         ]
@@ -72,7 +80,7 @@ class SlotMesh:
                 self.accounts,
                 self.try_start,
                 self.refuse_generation,
-                lambda _: True,
+                lambda _: self.count_used_slots() >= self.window_size,
                 self.get_load,
             )
             for environment, network in zip(self.environments, self.networks, strict=True)
@@ -84,10 +92,37 @@ class SlotMesh:
     def get_load(self):
         return self.count_used_slots() / self.slot_count
 
-    def try_start(self, generation):
-        if self.count_used_slots() + generation.slot_count <= self.slot_count:
-            generation.state = "running"
-        return generation.state == "running"
+    def describe_generation(self, generation):
+        request = generation.request
+        weight = self.accounts.get_limits(request.scope).weight
+        return Contender(request.scope, request.tier, weight, self.admission_indexes.get(generation, 0))
+
+    def try_start(self, generation, has_victim):
+        def has_room(victims):
+            used_count = self.count_used_slots() - sum(victim.slot_count for victim in victims)
+            return used_count + generation.slot_count <= self.slot_count
+
+        if self.count_used_slots() >= self.window_size and not has_victim:
+            return False
+        streams = {
+            item: self.describe_generation(item) for item in self.generations if item.state == "running"
+        }
+        request, counts = (
+            self.describe_generation(generation),
+            Counter(item.group for item in streams.values()),
+        )
+        if has_room([]):
+            victims = VictimSearch(request, FLEX_TIER, streams, counts).candidates[
+                : generation.needs_headroom
+            ]
+        else:
+            search = VictimSearch(request, generation.preemptible_tier, streams, counts)
+            if not (self.may_preempt and (victims := search.choose_victims(has_room, lambda *_: True))):
+                return False
+        for victim in victims:
+            victim.state = "preempted"
+        generation.state, self.admission_indexes[generation] = "running", len(self.admission_indexes)
+        return True
 
     def refuse_generation(self, generation):
         assert generation.state == "waiting"
@@ -105,7 +140,7 @@ class SlotMesh:
         for _ in range(round(duration_s / TICK_INTERVAL_S)):
             for environment, queue in zip(self.environments, self.queues, strict=True):
                 environment.now += TICK_INTERVAL_S
-                queue.serve_queue(self.may_preempt)
+                queue.serve_queue()
                 self.deliver_messages()
 
     def deliver_messages(self):
@@ -175,25 +210,16 @@ def test_large_request_preempts_until_it_fits():
     assert mesh.count_scopes("running") == {"a": 17, "b": 1}
 
 
-def test_requests_that_never_fit_take_at_most_their_key_share():
+def test_requests_that_never_fit_preempt_nothing():
     mesh = SlotMesh(20)
     mesh.submit_requests("a", 20)
     for _ in range(9):
         mesh.submit_requests("b", 50, slot_count=21)
         mesh.run_for(1)
-    assert mesh.count_scopes("running")["a"] >= 10
+    assert mesh.count_scopes("running")["a"] == 20
     mesh.submit_requests("c", 1)
-    mesh.run_for(0.1)
+    mesh.run_for(ROUND_INTERVAL_S + 0.1)
     assert mesh.count_scopes("running")["c"] == 1
-
-
-def test_station_that_cannot_serve_preempts_nothing():
-    mesh = SlotMesh(5)
-    mesh.may_preempt = False
-    mesh.submit_requests("a", 5)
-    mesh.submit_requests("b", 1, station=1)
-    mesh.run_for(MAX_QUEUE_TIME_S + 0.2)
-    assert (mesh.count_scopes("running"), mesh.count_scopes("refused")) == ({"a": 5}, {"b": 1})
 
 
 @pytest.mark.parametrize(("request_count", "expected_types"), [(5, set()), (9, {CapacityShortage})])
@@ -284,7 +310,7 @@ def test_flex_requests_leave_headroom_and_neither_preempt_nor_report_a_shortage(
     mesh.submit_requests("b", 10, station=1)
     mesh.submit_requests("c", 5, station=2, tier="flex")
     mesh.run_for(MAX_QUEUE_TIME_S + 0.2)
-    assert mesh.count_scopes("running") == {"a": 10, "b": 10}
+    assert mesh.count_scopes("running") == {"a": 2, "b": 10}
     assert mesh.count_scopes("refused") == {"a": 20, "c": 5}
     assert not any(isinstance(message, CapacityShortage) for _, message in mesh.messages)
 

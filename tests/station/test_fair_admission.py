@@ -9,7 +9,7 @@ from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.lane_messages import LaneLoads, OpenRun
 from orbitmesh.protocol.run_messages import CloseRun
 from orbitmesh.protocol.streams import StreamRequest
-from orbitmesh.station.admission.queue import PREEMPTED_MESSAGE
+from orbitmesh.station.admission.preemption import SHARE_ERROR
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -83,7 +83,7 @@ def test_key_that_waits_for_prefill_time_preempts_only_the_key_that_prefills(tin
     open_stream(cluster, create_token_ids(2000, 4), 1, 1, "third")
     cluster.run_for(3.5)
     assert [stream.error for stream in streams] == [None] * 8
-    assert prompts[-1].error.message == PREEMPTED_MESSAGE
+    assert prompts[-1].error == SHARE_ERROR
 
 
 class RetryingResume:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from orbitmesh.protocol.lane_messages import RunOwner
 from orbitmesh.station.lanes.lane_chooser import Demand, LaneChoice
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import MEMORY_BOUND_BOARD, create_lane, start_mesh
@@ -31,7 +32,7 @@ def test_long_prompt_takes_a_slower_idle_lane_only_in_an_idle_fleet(
     _, chooser = start_chooser(tiny_model, 3)
     chooser.outlook.route_delay[:] = 0
     chooser.outlook.token_time[1] = 1.04 * chooser.outlook.token_time[0]
-    chooser.loads.set_load(1, (0, 1, 0, 0, 0, 0, 0, 0))
-    chooser.loads.set_load(2, (2, other_stream_count, 0, 0, 0, 0, 0, 0))
+    chooser.loads.set_load(1, (0, 1, 0, 0, 0, 0, 0, 0), RunOwner())
+    chooser.loads.set_load(2, (2, other_stream_count, 0, 0, 0, 0, 0, 0), RunOwner())
     chooser.mark_failed(2)
     assert chooser.choose_lane(Demand(token_count, token_count + 100, None)) == LaneChoice(lane, False)

@@ -2,8 +2,8 @@
 
 import pytest
 
+from orbitmesh.station.admission.preemption import TIER_ERROR
 from orbitmesh.station.admission.queue import MAX_QUEUE_LENGTH, MAX_QUEUE_TIME_S
-from orbitmesh.station.admission.tier_preemption import PREEMPTED_ERROR
 from tests.station.test_admission_queue import SlotMesh
 from tests.station.test_fair_admission import start_slow_mesh
 from tests.support.mesh_client import create_token_ids, open_stream
@@ -52,7 +52,7 @@ def test_flex_streams_give_way_before_the_seats_run_out(tier):
         mesh.submit_requests("other", 1, tier=tier)
         mesh.deliver_messages()
         counts.append(list_states(flex).count("running"))
-    assert counts == [10, *range(9, -1, -1), 0, 0]
+    assert counts == [10, *range(10, -1, -1), 0]
     assert mesh.count_scopes("running") == {"other": 13}
 
 
@@ -97,7 +97,7 @@ def test_priority_requests_are_served_in_a_full_mesh_and_a_preempted_stream_resu
     ]
     for stream in urgent_streams:
         stream.check_reply()
-    preempted = [stream for stream in streams if stream.error == PREEMPTED_ERROR]
+    preempted = [stream for stream in streams if stream.error == TIER_ERROR]
     assert 0 < len(preempted) <= 2 * len(urgent_streams)
     for stream in streams:
         stream.disconnect()
@@ -113,9 +113,9 @@ def test_priority_request_ends_one_stream_without_a_reply_from_the_scheduler(tin
     streams += [open_stream(cluster, create_token_ids(2, seed), 500, 1) for seed in range(40, 60)]
     cluster.run_for(2)
     urgent = open_stream(cluster, create_token_ids(2), 1, service_tier="priority")
-    cluster.wait_until(lambda: any(stream.error == PREEMPTED_ERROR for stream in streams), 5)
+    cluster.wait_until(lambda: any(stream.error == TIER_ERROR for stream in streams), 5)
     urgent.check_reply()
-    delays_s = [stream.end_time - urgent.open_time for stream in streams if stream.error == PREEMPTED_ERROR]
+    delays_s = [stream.end_time - urgent.open_time for stream in streams if stream.error == TIER_ERROR]
     assert len(delays_s) == 1 and delays_s[0] < 0.1, (delays_s, urgent.open_time, urgent.times)
 
 

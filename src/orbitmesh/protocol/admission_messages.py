@@ -1,44 +1,18 @@
 """The messages with which stations share the mesh's capacity between API keys and service tiers."""
 
 from orbitmesh.protocol.message import Message
-from orbitmesh.protocol.tiers import DEFAULT_TIER
 
 
 class KeyUsage(Message):
-    """The number of generations that the sender runs, by scope."""
+    """The (scope, tier, count) of the generations that the sender runs."""
 
-    running_counts: dict[str, int]
-    placed_counts: dict[str, int]
-    """Those that hold capacity, and do not wait for the scheduler."""
+    counts: list[tuple[str, int, int]]
 
 
 class PreemptionRequest(Message):
-    """Makes station end a generation of scope, and every station reserve its capacity for waiting_scope."""
+    """Makes the receiver end its newest flex generation of scope, whose max_streams is exceeded."""
 
     scope: str
-    waiting_scope: str
-    station: int
-    observed_count: int
-    """Nothing is ended if station has fewer placed generations of scope, so a duplicate has no effect."""
-    tier: int = DEFAULT_TIER
-    """That of the waiting request. Higher tiers are neither ended nor deferred."""
-
-
-class CandidateRequest(Message):
-    """The sender has a priority request, and so needs the PreemptionCandidates of the default tier too."""
-
-
-class PreemptionCandidates(Message):
-    """The (tier, seconds since admission) of the generations that the sender would end first."""
-
-    ages: list[tuple[int, float]]
-
-
-class SeatRequest(Message):
-    """Makes station end one generation of a lower tier than tier, and every station defer those tiers."""
-
-    station: int
-    tier: int
     request_id: int
 
 
@@ -65,14 +39,5 @@ class LockRelease(Message):
 
 
 AdmissionMessage = (
-    KeyUsage
-    | PreemptionRequest
-    | CandidateRequest
-    | PreemptionCandidates
-    | SeatRequest
-    | LimitedScopes
-    | CapacityShortage
-    | LockRequest
-    | LockGrant
-    | LockRelease
+    KeyUsage | PreemptionRequest | LimitedScopes | CapacityShortage | LockRequest | LockGrant | LockRelease
 )

@@ -177,16 +177,28 @@ class ExpertReply(Message):
         return self.row_count * costs.state_bytes - len(self.partial)
 
 
+class RunOwner(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The generation to which a run belongs."""
+
+    key: int = 0
+    """The id of its first run."""
+    scope: str = ""
+    tier: int = DEFAULT_TIER
+    stream_digest: int = 0
+    admission_time: float = 0.0
+
+
+Load = tuple[int, int, int, int, int, int, int, int]
+"""(lane, streams, streams that will decode on another lane, prefill positions, reserved rows, prefill
+positions without the flex tier, those of the priority tier, streams of the flex tier)."""
+
+
 class LaneLoads(Message):
-    """What one station has put on each lane.
+    """What one station has put on the lanes, with one item for each run."""
 
-    Each item is (lane, streams, prefill-only streams, prefill positions, reserved rows, prefill positions
-    without the flex tier, those of the priority tier, streams of the flex tier).
-    """
-
-    loads: list[tuple[int, int, int, int, int, int, int, int]]
-    prefill_scopes: tuple[str, ...] = ()
-    """The scopes to which the prefill positions belong."""
+    runs: list[tuple[Load, RunOwner]]
+    preemptor_tiers: dict[int, int] = msgspec.field(default_factory=dict)
+    """By RunOwner.key, the streams whose capacity the sender has given away, and the tier that has got it."""
 
 
 LaneMessage = (

@@ -9,7 +9,7 @@ from orbitmesh.protocol.decode_messages import Group, Lane
 from orbitmesh.protocol.kv_messages import count_reserved_rows
 from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.prefill_messages import Workers
-from orbitmesh.protocol.tiers import DEFAULT_TIER
+from orbitmesh.protocol.tiers import DEFAULT_TIER, NO_TIER
 
 SEGMENT_ROW_COUNT = 128
 """The unit in which the scheduler knows of shared pages."""
@@ -80,6 +80,10 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     """The leading rows that every satellite is expected to cache."""
     is_retry: bool = False
     """Whether its station has refused the same request for lack of capacity."""
+    preemptible_tier: int = NO_TIER
+    """Until it has a placement, the first tier whose streams may end to admit it."""
+    needs_headroom: bool = False
+    """Whether a flex stream ends even if this one gets a free slot."""
 
     def get_admission_rank(self) -> tuple[int, bool, bool]:
         """Return its order among its scope's streams that wait for a slot."""
@@ -137,8 +141,12 @@ class Placements(Message):
     """Those of lost_satellites that a neighbor reports as silent."""
     stranded_keys: tuple[int, ...] = ()
     """The streams that need a slot or another one, and for which the cell has none."""
-    unseated_keys: tuple[int, ...] = ()
-    """The station's priority streams for which the last pass found no slot."""
+    preemptor_tiers: dict[int, int] = msgspec.field(default_factory=dict)
+    """For each stream that the station must end, the tier of the request that has got its capacity."""
+    reserved_keys: tuple[int, ...] = ()
+    """The streams that have a slot, and get their placement once their victims' KV memory is released."""
+    stream_counts: tuple[tuple[str, int, int], ...] | None = None
+    """In a heartbeat, if there are several cells: (scope, tier, count) of the streams that have a slot."""
 
 
 SchedulerMessage = StationRequirements | CompleteListRequest | Placements

@@ -7,6 +7,8 @@ ServiceTier = Literal["priority", "default", "flex"]
 PRIORITY_TIER: Final = -1
 DEFAULT_TIER: Final = 0
 FLEX_TIER: Final = 1
+NO_TIER: Final = 2
+"""Follows every tier, so a request that may preempt from it on preempts nothing."""
 TIER_BY_NAME: Final[dict[ServiceTier, int]] = {
     "priority": PRIORITY_TIER,
     "default": DEFAULT_TIER,

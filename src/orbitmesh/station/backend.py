@@ -52,10 +52,7 @@ class GenerationBackend(Protocol):
         """Start to copy the cached public rows of request to every satellite, or return None."""
 
     def try_start(self, generation: GenerationBase) -> bool:
-        """Start generation if there is capacity, and return whether it has started."""
-
-    def is_full(self, generation: GenerationBase) -> bool:
-        """Return whether generation waits for capacity that the end of another one would free."""
+        """Start generation if there is capacity or it can preempt some, and return whether it has started."""
 
     def run_tick(self, is_congested: bool) -> None: ...
 

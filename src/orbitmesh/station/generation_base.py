@@ -1,6 +1,7 @@
 """What a generation does in every layout: the order of its tokens, its credit, and how it ends."""
 
 import math
+import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Sequence
 from typing import Any
@@ -13,6 +14,7 @@ from orbitmesh.protocol.public_prefixes import PUBLIC_SCOPE
 from orbitmesh.protocol.run_messages import RUN_AHEAD_TOKEN_COUNT, RunSampling
 from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
+from orbitmesh.protocol.tiers import NO_TIER
 from orbitmesh.protocol.timeouts import PROGRESS_TIMEOUT_S
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable
@@ -36,6 +38,7 @@ class GenerationBase(ABC):
         recorder: TimelineRecorder,
     ) -> None:
         self.stream_id = stream_id
+        self.stream_digest = zlib.crc32(stream_id.encode())
         self.request = request
         self._sequence = TokenSequence(request, generated_token_ids)
         self.token_ids = self._sequence.token_ids
@@ -48,10 +51,10 @@ class GenerationBase(ABC):
         """The leading rows that every satellite is expected to cache."""
         self.shared_row_count = 0
         """The prompt's rows that other streams have cached. Any further reused rows are the stream's own."""
-        self.blocking_scopes: frozenset[str] = frozenset()
-        """The scopes that used prefill time at its last failed admission, unless its own was among them."""
-        self.has_taken_seat = False
-        """A generation of a lower tier was ended for it, so it needs no free slot on fixed lanes."""
+        self.preemptible_tier = NO_TIER
+        """The first tier whose streams may end to admit it. Only AdmissionQueue writes it."""
+        self.needs_headroom = False
+        """Whether its admission ends a flex stream even if there is room. Only AdmissionQueue writes it."""
         self.is_retry = False
         """Whether the same request was refused for lack of capacity. Only AdmissionQueue writes it."""
         self.needs_admission = False

@@ -78,7 +78,7 @@ class Generator:
             accounts,
             self._try_start,
             self._refuse_generation,
-            self._lacks_capacity,
+            self._is_window_full,
             self._get_load,
         )
         self.count_spread_rows: Callable[[StreamRequest], int] = lambda _request: 0
@@ -138,8 +138,8 @@ class Generator:
     def has_capacity_shortage(self) -> bool:
         return self._admission.has_capacity_shortage()
 
-    def hold_admission(self, stream_id: str, scope: str) -> None:
-        self._admission.record_delegation(stream_id, scope)
+    def hold_admission(self, stream_id: str, request: StreamRequest) -> None:
+        self._admission.record_delegation(stream_id, request)
 
     def start_generation(
         self,
@@ -228,7 +228,7 @@ class Generator:
     def _count_event(self, name: str, count: int) -> None:
         self._counters[name] += count
 
-    def _try_start(self, generation: GenerationBase) -> bool:
+    def _try_start(self, generation: GenerationBase, has_victim: bool) -> bool:
         backend = self._backend
         if self.is_drained and generation.admission is not Admission.COMPLETE:
             generation.fail(DRAINED_ERROR)
@@ -241,9 +241,8 @@ class Generator:
         if backend and self._outage.must_delegate:
             self._delegate_generation(generation)
             return True
-        if not (
-            backend and self.is_ready and self._has_window_room(generation) and backend.try_start(generation)
-        ):
+        has_room = has_victim or self._has_window_room(generation)
+        if not (backend and self.is_ready and has_room and backend.try_start(generation)):
             return False
         if not generation.has_output:
             generation.shared_row_count = self._prefixes.count_shared_rows(
@@ -253,7 +252,7 @@ class Generator:
         return True
 
     def _delegate_generation(self, generation: GenerationBase) -> None:
-        self.hold_admission(generation.stream_id, generation.request.scope)
+        self.hold_admission(generation.stream_id, generation.request)
         generation.fail(NO_LINK)
 
     def _has_window_room(self, generation: GenerationBase) -> bool:
@@ -264,11 +263,9 @@ class Generator:
             return self._window.has_room(sum(item.request.tier == PRIORITY_TIER for item in self._running))
         return self._window.has_room(len(self._running))
 
-    def _lacks_capacity(self, generation: GenerationBase) -> bool:
-        if self._backend and self._backend.is_full(generation):
-            return True
-        is_window_full = not (self._window.is_congested or self._has_window_room(generation))
-        return is_window_full and generation not in self._running
+    def _is_window_full(self, generation: GenerationBase) -> bool:
+        is_limited = not (self._window.is_congested or self._has_window_room(generation))
+        return is_limited and generation.request.tier != PRIORITY_TIER
 
     def _get_load(self) -> float:
         backend = self._backend
@@ -315,7 +312,7 @@ class Generator:
                 self._stopped_statuses.append(generation.get_status(self._environment.now))
                 generation.break_cycles()
         self._window.update_size(len(self._running))
-        self._admission.serve_queue(may_preempt=self.is_ready)
+        self._admission.serve_queue()
         if self._backend:
             self._backend.run_tick(self._window.is_congested)
 

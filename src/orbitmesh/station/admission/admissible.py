@@ -9,7 +9,8 @@ from orbitmesh.protocol.streams import StreamError, StreamRequest
 class Admissible(Protocol):
     stream_id: str
     admission: Admission
-    has_taken_seat: bool
+    preemptible_tier: int
+    needs_headroom: bool
     is_retry: bool
 
     @property
@@ -25,10 +26,6 @@ class Admissible(Protocol):
     @property
     def is_unplaced(self) -> bool:
         """Whether it has started, and still waits for a scheduler to find capacity."""
-
-    @property
-    def blocking_scopes(self) -> frozenset[str]:
-        """The scopes that it may preempt even if slots are free, because it waits for their prefills."""
 
     def fail(self, error: StreamError) -> None:
         """Stop, release the capacity, and report the error to the client."""

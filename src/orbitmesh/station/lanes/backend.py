@@ -1,16 +1,18 @@
 """A station's generations on fixed lanes, which it chooses by itself."""
 
 from collections import deque
-from collections.abc import Callable, Set
+from collections.abc import Callable, Mapping, Set
 from typing import Any, ClassVar
 
 from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.station.admission.preemption import MEMORY_RELEASE_DELAY_S, get_preemption_error
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lanes.generation import LaneGeneration, LaneServices
 from orbitmesh.station.lanes.lane_chooser import LaneChooser
 from orbitmesh.station.lanes.lane_loads import RESERVED_ROWS, LoadTable
 from orbitmesh.station.lanes.lane_outlook import LaneOutlook
+from orbitmesh.station.lanes.lane_preemption import LanePreemption
 from orbitmesh.station.lanes.lane_prober import LaneProber
 from orbitmesh.station.lanes.lane_run import RunRegistry
 
@@ -24,9 +26,10 @@ class LaneBackend:
         environment, context, network = services.environment, services.context, services.network
         directory, prefixes, window = services.directory, services.prefixes, services.window
         outlook = LaneOutlook(environment, context, network, directory.lanes)
-        loads = LoadTable(environment, network, len(directory.lanes))
+        loads = LoadTable(environment, network, len(directory.lanes), self._end_streams)
         prober = LaneProber(environment, network, directory, window)
         self._chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes, prober)
+        self._preemption = LanePreemption(self._chooser, services.accounts)
         self._registry = RunRegistry(environment, network)
         self._services = LaneServices(
             environment,
@@ -55,23 +58,22 @@ class LaneBackend:
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, LaneGeneration)
         demand = generation.locate_rows(self._services)
-        generation.blocking_scopes = frozenset()
+        victims, delay_s = [], 0.0
         if not self._chooser.can_admit(demand, generation.is_resume):
-            scopes = self._chooser.loads.get_prefill_scopes()
-            if generation.request.scope not in scopes:
-                generation.blocking_scopes = scopes
+            if not (victims := self._preemption.choose_victims(generation, demand)):
+                return False
+            generation.has_taken_seat = True
+            delay_s = MEMORY_RELEASE_DELAY_S if self._preemption.may_need_memory(demand, victims) else 0.0
+        elif not self._chooser.can_open_run(demand):
             return False
-        if not self._chooser.can_open_run(demand):
-            return False
+        elif generation.needs_headroom:
+            victims = self._preemption.choose_flex_victims(generation)
+        if victims:
+            self._chooser.loads.preempt_streams(victims, generation.request.tier)
         if generation not in self._running:
             self._running.append(generation)
-        generation.start(self._services)
+        generation.start(self._services, delay_s)
         return True
-
-    def is_full(self, generation: GenerationBase) -> bool:
-        """Return whether generation waits for a slot or for KV memory, which every generation holds."""
-        assert isinstance(generation, LaneGeneration)
-        return not self._chooser.has_free_slot(generation.locate_rows(self._services), generation.is_resume)
 
     def run_tick(self, is_congested: bool) -> None:
         """Follow the forecasts, and start at most one move."""
@@ -105,3 +107,8 @@ class LaneBackend:
 
     def get_scheduler_status(self) -> dict[str, Any]:
         return {}
+
+    def _end_streams(self, preemptor_tiers: Mapping[int, int]) -> None:
+        for generation in list(self._running):
+            if (owner := generation.owner) and owner.key in preemptor_tiers and not generation.is_stopped:
+                generation.fail(get_preemption_error(owner.tier, preemptor_tiers[owner.key]))

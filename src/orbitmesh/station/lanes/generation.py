@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.lane_messages import RunOwner
 from orbitmesh.protocol.prefix_messages import StreamLocation
 from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
@@ -61,6 +62,10 @@ class LaneGeneration(GenerationBase):
         recorder: TimelineRecorder,
     ) -> None:
         super().__init__(stream_id, request, generated_token_ids, listener, recorder)
+        self.owner: RunOwner | None = None
+        """None until its first run."""
+        self.has_taken_seat = False
+        """Whether another stream was ended for it, so that it needs no free slot."""
         self._run: LaneRun | None = None
         self._migration: Migration | None = None
         self._lost_row_count = 0
@@ -96,16 +101,17 @@ class LaneGeneration(GenerationBase):
             self._location = RowLocation.from_match(match, services.directory.lanes)
         return self._get_demand()
 
-    def start(self, services: LaneServices) -> None:
+    def start(self, services: LaneServices, delay_s: float) -> None:
+        """Its load counts at once, and its run opens after delay_s."""
         self._services = services
         self._environment = services.environment
         self._migration_time = services.environment.now
         if not self.needs_admission:
-            self._stalls.restart_progress_timeout(services.environment.now)
+            self._stalls.restart_progress_timeout(services.environment.now + delay_s)
             self._listener.handle_admitted()
         self.needs_admission = False
         if not self.is_stopped:
-            self._open_run()
+            self._open_run(delay_s=delay_s)
 
     def confirm_saved(self, token_count: int) -> None:
         self._sequence.confirm_saved(token_count)
@@ -330,7 +336,7 @@ class LaneGeneration(GenerationBase):
             return len(self.token_ids) - 1
         return self._get_credit_limit()
 
-    def _open_run(self, lane: int | None = None) -> None:
+    def _open_run(self, lane: int | None = None, delay_s: float = 0.0) -> None:
         self._open_time = self._repair_time = self._environment.now
         demand, directory = self._get_demand(), self._services.directory
         if lane is None or lane in directory.draining_lanes or directory.lanes[lane].model != demand.model:
@@ -341,7 +347,10 @@ class LaneGeneration(GenerationBase):
         self._run = self._create_run(self._services.directory.lanes[lane], demand.prefill_count)
         self.record_event("lane", f"lane {lane}{', for the prefill' if self._is_prefill_only else ''}")
         self.record_event("copy")
-        self._run.open(self._location)
+        if delay_s:
+            self._run.open_later(self._location, delay_s)
+        else:
+            self._run.open(self._location)
 
     def _change_source(self, row_count: int) -> bool:
         """If a prompt's source had only row_count rows, open a run on another cached prefix that has more.
@@ -468,7 +477,14 @@ class LaneGeneration(GenerationBase):
             priority_count,
             stream_counts[0] * (self.request.tier == FLEX_TIER),
         )
-        self._services.chooser.loads.set_load(run.credit.run_id, load, self.request.scope)
+        self.owner = self.owner or RunOwner(
+            run.credit.run_id,
+            self.request.scope,
+            self.request.tier,
+            self.stream_digest,
+            self._environment.now,
+        )
+        self._services.chooser.loads.set_load(run.credit.run_id, load, self.owner)
 
     def _close_run(self, run: LaneRun, is_handover: bool = False) -> None:
         run.close(is_handover)

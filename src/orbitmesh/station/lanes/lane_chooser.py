@@ -146,6 +146,11 @@ class LaneChooser:
         delay_s = self._environment.random.uniform(*REJECTION_BACKOFF_RANGE_S)
         self._backoff_until[lane] = self._environment.now + delay_s
 
+    def find_memory(self, demand: Demand) -> NDArray[np.bool_]:
+        """Return whether each lane has the KV memory for demand."""
+        row_count = count_reserved_rows(demand.token_count, demand.row_capacity)
+        return np.asarray(self.loads.total[:, RESERVED_ROWS] + row_count <= self.outlook.row_capacity)
+
     def can_open_run(self, demand: Demand) -> bool:
         """Return whether a lane has memory for demand, and has not just rejected a new run."""
         return bool((self._backoff_until <= self._environment.now)[self._get_usable_lanes(demand)].any())
@@ -205,15 +210,17 @@ class LaneChooser:
 
     def can_admit(self, demand: Demand, is_resume: bool) -> bool:
         """Return whether a stream would be served well, without harming the running ones."""
-        if not self.has_free_slot(demand, is_resume):
-            return False
-        if demand.is_urgent:
-            return True
+        return self.has_free_slot(demand, is_resume) and not self.lacks_prefill_time(demand)
+
+    def lacks_prefill_time(self, demand: Demand) -> bool:
+        """Return whether some lanes have the memory for demand, and all of those have too many prompts."""
         is_usable = self._get_usable_lanes(demand)
+        if demand.is_urgent or not is_usable.any():
+            return False
         prefill_times = self.get_prefill_times(demand.prefill_count, demand)[is_usable]
         is_idle = (self.loads.total[is_usable, demand.competing_column] == 0).any()
         allowance = self._service.get_allowance(demand.token_count)
-        return bool(is_idle or prefill_times.min() <= PREFILL_LIMIT * allowance)
+        return not (is_idle or prefill_times.min() <= PREFILL_LIMIT * allowance)
 
     def choose_lane(self, demand: Demand, stalled_lanes: Sequence[int] = ()) -> LaneChoice | None:
         """Return the best decode lane, or first another lane for a prompt that would wait too long there.
@@ -326,10 +333,7 @@ class LaneChooser:
         return limits
 
     def _get_usable_lanes(self, demand: Demand) -> NDArray[np.bool_]:
-        row_count = count_reserved_rows(demand.token_count, demand.row_capacity)
-        is_usable: NDArray[np.bool_] = (
-            self.loads.total[:, RESERVED_ROWS] + row_count <= self.outlook.row_capacity
-        )
+        is_usable = self.find_memory(demand)
         is_usable &= self.outlook.get_model_mask(demand.model)
         is_usable[list(self._draining_lanes)] = False
         is_complete = is_usable.copy()

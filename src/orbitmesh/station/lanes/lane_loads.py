@@ -1,10 +1,14 @@
 """The load that all stations have put on each lane."""
 
+from collections.abc import Callable, Collection, Container, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from itertools import chain
+
 import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.lane_messages import LaneLoads
+from orbitmesh.protocol.lane_messages import LaneLoads, Load, RunOwner
 from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER
 from orbitmesh.routing.network import Network
 
@@ -14,9 +18,7 @@ POSITION_COLUMN_BY_TIER = {FLEX_TIER: PREFILL_POSITIONS, DEFAULT_TIER: 4, PRIORI
 FLEX_STREAMS = 6
 """They also count in STREAMS."""
 COLUMN_COUNT = 7
-Load = tuple[int, int, int, int, int, int, int, int]
-"""(lane, streams, streams that will decode on another lane, prefill positions, reserved rows, prefill
-positions without the flex tier, those of the priority tier, streams of the flex tier)."""
+Run = tuple[Load, RunOwner]
 
 BROADCAST_DELAY_S = 0.02
 HEARTBEAT_INTERVAL_S = 1.0
@@ -26,39 +28,68 @@ MAX_LOAD = 1 << 48
 
 
 class LoadTable:
-    """Each station broadcasts its own loads on change, so there is no central allocator."""
+    """Each station broadcasts its own loads on change, so there is no central allocator.
 
-    def __init__(self, environment: Environment, network: Network, lane_count: int) -> None:
+    One message has both a new run and its victims, so no station sees their capacity as free.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        network: Network,
+        lane_count: int,
+        end_streams: Callable[[Mapping[int, int]], None],
+    ) -> None:
+        """end_streams ends this station's generations among LaneLoads.preemptor_tiers."""
         self._environment = environment
         self._network = network
+        self._end_streams = end_streams
         self.own: NDArray[np.int64] = np.zeros((lane_count, COLUMN_COUNT), np.int64)
         self.total = self.own.copy()
-        self._run_loads: dict[int, tuple[Load, str]] = {}
-        """By run id, its load and its scope."""
-        self._peer_loads: dict[int, tuple[float, NDArray[np.int64], tuple[str, ...]]] = {}
-        """By station, the time of its latest LaneLoads, the loads and the prefill scopes."""
+        self._own_runs: dict[int, Run] = {}
+        """By run id."""
+        self._peer_runs: dict[int, tuple[float, list[Run]]] = {}
+        """By station, the time of its latest LaneLoads, and those of its runs that are not among _victims."""
+        self._victims: dict[int, tuple[float, int]] = {}
+        """By RunOwner.key, when this station has preempted the stream, and for which tier."""
         self._is_broadcast_pending = False
         network.subscribe(LaneLoads, self._handle_loads)
         self._send_heartbeat()
 
-    def set_load(self, run_id: int, load: Load, scope: str = "") -> None:
-        if self._run_loads.get(run_id) != (load, scope):
+    def set_load(self, run_id: int, load: Load, owner: RunOwner) -> None:
+        if self._own_runs.get(run_id) != (load, owner):
             self.remove_load(run_id)
-            self._run_loads[run_id] = (load, scope)
+            self._own_runs[run_id] = (load, owner)
             self._change_load(load, 1)
 
     def remove_load(self, run_id: int) -> None:
-        if run_id in self._run_loads:
-            self._change_load(self._run_loads.pop(run_id)[0], -1)
+        if run_id in self._own_runs:
+            self._change_load(self._own_runs.pop(run_id)[0], -1)
 
-    def get_prefill_scopes(self) -> frozenset[str]:
-        """Return the scopes to which the prefill positions of all stations belong."""
-        peer_scopes = (scopes for _, _, scopes in self._peer_loads.values())
-        return frozenset(self._list_own_prefill_scopes()).union(*peer_scopes)
+    def list_runs(self) -> list[Run]:
+        return [*self._own_runs.values(), *chain(*(runs for _, runs in self._peer_runs.values()))]
 
-    def _list_own_prefill_scopes(self) -> tuple[str, ...]:
-        scopes = {scope for load, scope in self._run_loads.values() if load[1 + PREFILL_POSITIONS]}
-        return tuple(sorted(scopes))
+    def has_prefill(self, scope: str) -> bool:
+        return any(load[1 + PREFILL_POSITIONS] and owner.scope == scope for load, owner in self.list_runs())
+
+    @contextmanager
+    def exclude_streams(self, keys: Container[int]) -> Iterator[None]:
+        """Omit the streams' runs from total within the context."""
+        runs = [run for run in self.list_runs() if run[1].key in keys]
+        self._add_runs(runs, -1)
+        yield
+        self._add_runs(runs, 1)
+
+    def preempt_streams(self, keys: Collection[int], tier: int) -> None:
+        """Count the streams as ended, and have their stations end them. Call before set_load for tier."""
+        self._victims |= dict.fromkeys(keys, (self._environment.now, tier))
+        for station, (time, runs) in list(self._peer_runs.items()):
+            self._replace_peer(station, time, runs)
+        self._end_streams(dict.fromkeys(keys, tier))
+
+    def _add_runs(self, runs: Sequence[Run], sign: int) -> None:
+        loads = np.array([load for load, _ in runs], np.int64).reshape(-1, 1 + COLUMN_COUNT)
+        np.add.at(self.total, loads[:, 0], sign * loads[:, 1:])
 
     def _change_load(self, load: Load, sign: int) -> None:
         change = sign * np.array(load[1:])
@@ -70,32 +101,32 @@ class LoadTable:
 
     def _broadcast_loads(self) -> None:
         self._is_broadcast_pending = False
-        lanes = np.flatnonzero(self.own.any(axis=1))
-        message = LaneLoads(
-            np.column_stack((lanes, self.own[lanes])).tolist(), self._list_own_prefill_scopes()
-        )
-        self._network.send_to_stations(message)
+        tiers = {key: tier for key, (_, tier) in self._victims.items()}
+        self._network.send_to_stations(LaneLoads(list(self._own_runs.values()), tiers))
 
     def _handle_loads(self, station: int, message: LaneLoads) -> None:
-        if not all(
-            0 <= load[0] < len(self.own) and 0 <= min(load) <= max(load) < MAX_LOAD for load in message.loads
-        ):
+        loads = [load for load, _ in message.runs]
+        if not all(load[0] < len(self.own) and 0 <= min(load) <= max(load) < MAX_LOAD for load in loads):
             self._network.count_malformed_message()
             return
+        self._replace_peer(station, self._environment.now, message.runs)
+        if message.preemptor_tiers:
+            self._end_streams(message.preemptor_tiers)
+
+    def _replace_peer(self, station: int, time: float, runs: list[Run]) -> None:
         self._remove_peer(station)
-        loads = np.array(message.loads, np.int64).reshape(-1, 1 + COLUMN_COUNT)
-        self.total[loads[:, 0]] += loads[:, 1:]
-        self._peer_loads[station] = (self._environment.now, loads, message.prefill_scopes)
+        self._peer_runs[station] = time, [run for run in runs if run[1].key not in self._victims]
+        self._add_runs(self._peer_runs[station][1], 1)
 
     def _remove_peer(self, station: int) -> None:
-        if station in self._peer_loads:
-            _, loads, _ = self._peer_loads.pop(station)
-            self.total[loads[:, 0]] -= loads[:, 1:]
+        if station in self._peer_runs:
+            self._add_runs(self._peer_runs.pop(station)[1], -1)
 
     def _send_heartbeat(self) -> None:
         now = self._environment.now
-        for station, (time, _, _) in list(self._peer_loads.items()):
+        for station, (time, _) in list(self._peer_runs.items()):
             if now - time > PEER_TIMEOUT_S:
                 self._remove_peer(station)
+        self._victims = {key: item for key, item in self._victims.items() if now - item[0] <= PEER_TIMEOUT_S}
         self._broadcast_loads()
         self._environment.call_at(now + HEARTBEAT_INTERVAL_S, self._send_heartbeat)

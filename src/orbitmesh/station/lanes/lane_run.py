@@ -115,6 +115,10 @@ class LaneRun:
             self._registry.network.send_bundle(self._create_requests(self.plan.stages, location, None))
         self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
 
+    def open_later(self, location: RowLocation | None, delay_s: float) -> None:
+        self.opening = RunOpening(self.plan, 0, self._environment.now)
+        self._timer = self._environment.call_at(self._environment.now + delay_s, self.open, location)
+
     def start(self, position: int, is_urgent: bool) -> None:
         self.is_started, self._start_position = True, position
         self._request_number += 1

@@ -172,7 +172,7 @@ class ActiveStream:
         if self._services.generator.has_drain_expired:
             self.fail(DRAINED_ERROR)
         if self._is_in_transit:
-            self._services.generator.hold_admission(self._entries.stream_id, self._request.scope)
+            self._services.generator.hold_admission(self._entries.stream_id, self._request)
         if self._is_delegate and not self.connections and self._services.generator.lacks_link:
             self.fail(NO_LINK)  # Its follower has already waited, and decides what is next.
         if not (self._saved_tokens or self._unsaved_tokens):

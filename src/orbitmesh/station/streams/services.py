@@ -79,7 +79,7 @@ class TokenGenerator(Protocol):
     ) -> int | None:
         """Return another station that can continue a generation that ended with NO_LINK, if there is one."""
 
-    def hold_admission(self, stream_id: str, scope: str) -> None:
+    def hold_admission(self, stream_id: str, request: StreamRequest) -> None:
         """Count a stream that is between two generations against max_streams. Repeat until it has one."""
 
     def start_generation(

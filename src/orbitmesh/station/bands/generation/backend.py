@@ -1,7 +1,6 @@
 """A station's generations on the bands, and their cells."""
 
 import math
-import zlib
 from collections.abc import Callable, Sequence, Set
 from statistics import fmean
 from typing import Any, ClassVar
@@ -9,7 +8,8 @@ from typing import Any, ClassVar
 from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements
 from orbitmesh.protocol.streams import StreamRequest
-from orbitmesh.protocol.tiers import PRIORITY_TIER
+from orbitmesh.protocol.tiers import NO_TIER, PRIORITY_TIER
+from orbitmesh.station.admission.preemption import get_preemption_error
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.cell_chooser import CellChooser
 from orbitmesh.station.bands.generation.cell_client import CellClient
@@ -27,6 +27,8 @@ SLOT_HOLD_S = 2 * HEARTBEAT_INTERVAL_S
 """Exceeds the time in which another station reads a stream from the store, and reports it."""
 MOVE_INTERVAL_S = 2.0
 """A stream changes its cell at most this often, because the offers that it follows may be out of date."""
+PREEMPTION_MARGIN_S = HEARTBEAT_INTERVAL_S
+"""A generation preempts nothing this shortly before its refusal, which its placement might not precede."""
 MIN_PRIORITY_OFFER = 8
 """This many priority requests of a key may wait at the schedulers, whatever those have offered."""
 
@@ -56,11 +58,15 @@ class BandBackend:
             token_time_s=token_time_s,
         )
         self._clients = [CellClient(environment, cell) for cell in range(len(self._hosts))]
-        self._chooser = CellChooser(services, self._cell_map, self._clients, self._services.lost_satellites)
+        self._chooser = CellChooser(
+            services, self._cell_map, self._clients, self._services.lost_satellites, cell_hosts.stream_counts
+        )
         self._generations: dict[int, BandGeneration] = {}
         self._previous_cells: dict[int, set[int]] = {}
         """By key, the cells that a stream has left, and in which it still has a slot."""
         self._move_times: dict[int, float] = {}
+        self._preemptible_tiers: dict[int, int] = {}
+        """By key, as last reported for each generation without a placement."""
         self._is_report_due = False
         self._hold_end_time = -math.inf
         network.subscribe(Placements, self._handle_placements)
@@ -84,21 +90,11 @@ class BandBackend:
         generation.report_change()
         return True
 
-    def is_full(self, generation: GenerationBase) -> bool:
-        """Return whether generation waits for a slot, and not for a scheduler or its key's backlog.
-
-        A priority generation takes its first seat on the offers alone, which saves it a round trip.
-        """
-        assert isinstance(generation, BandGeneration)
-        request = generation.request
-        if any(generation.key in client.offer.unseated_keys for client in self._clients):
-            return True
-        if request.tier == PRIORITY_TIER and (generation.has_taken_seat or not generation.key):
-            return False
-        return all(item.is_full(request.scope) for item in self._chooser.list_serving_cells(request.model))
-
     def run_tick(self, is_congested: bool) -> None:
-        """The schedulers do the periodic work."""
+        """Report each change in what a waiting generation may preempt. The schedulers do the other work."""
+        for key, tier in self._preemptible_tiers.items():
+            if self._get_preemptible_tier(self._generations[key]) != tier:
+                self._generations[key].report_change()
 
     def get_lost_satellites(self) -> Set[int]:
         return self._services.lost_satellites
@@ -146,6 +142,17 @@ class BandBackend:
             for item in self._list_running()
         )
 
+    def _get_preemptible_tier(self, generation: BandGeneration) -> int:
+        """A generation first tries one other cell that has room."""
+        is_due = self._environment.now > generation.queue_deadline - PREEMPTION_MARGIN_S
+        if is_due or not generation.is_unplaced:
+            return NO_TIER
+        may_move = generation.key not in self._move_times and self._find_other_cell(generation) is not None
+        return NO_TIER if may_move else generation.preemptible_tier
+
+    def _find_other_cell(self, generation: BandGeneration) -> int | None:
+        return self._chooser.find_other_cell(generation.request, generation.cell, generation.is_resume)
+
     def _list_running(self) -> list[BandGeneration]:
         return [generation for generation in self._generations.values() if not generation.is_stopped]
 
@@ -159,6 +166,12 @@ class BandBackend:
         if message.lost_satellites != previous_losses:
             lost.clear()
             lost.update(*(item.offer.lost_satellites for item in self._clients))
+        for key, tier in message.preemptor_tiers.items():
+            if (generation := self._generations.get(key)) and not generation.is_stopped:
+                generation.fail(get_preemption_error(generation.request.tier, tier))
+        for key in message.reserved_keys:
+            if generation := self._find_generation(key, message.cell):
+                generation.restart_queue_timeout()
         for key, placement in message.placements.items():
             if generation := self._find_generation(key, message.cell):
                 generation.handle_placement(placement)
@@ -181,8 +194,9 @@ class BandBackend:
         key, now = generation.key, self._environment.now
         if now < self._move_times.get(key, -math.inf) + MOVE_INTERVAL_S:
             return
-        cell = self._chooser.find_other_cell(generation.request, generation.cell, generation.is_resume)
-        if cell is not None:
+        if self._preemptible_tiers.get(key, NO_TIER) != NO_TIER:
+            return  # Its scheduler may be preempting for it.
+        if (cell := self._find_other_cell(generation)) is not None:
             self._previous_cells[key] = (self._previous_cells.get(key, set()) | {generation.cell}) - {cell}
             generation.cell, self._move_times[key] = cell, now
             self._clients[cell].stream_count += 1
@@ -229,6 +243,7 @@ class BandBackend:
 
     def _record_requirements(self, generation: BandGeneration) -> None:
         key, client = generation.key, self._clients[generation.cell]
+        self._preemptible_tiers.pop(key, None)
         if key in self._previous_cells:
             self._leave_previous_cells(generation)
         if generation.is_stopped:
@@ -239,5 +254,8 @@ class BandBackend:
         stream = generation.get_requirements()
         stream.weight = self._services.accounts.get_limits(stream.scope).weight
         stream.is_retry = generation.is_retry
-        stream.stream_digest = zlib.crc32(generation.stream_id.encode())
+        stream.stream_digest = generation.stream_digest
+        if generation.is_unplaced:
+            stream.preemptible_tier = self._preemptible_tiers[key] = self._get_preemptible_tier(generation)
+            stream.needs_headroom = generation.needs_headroom
         client.update_stream(stream)

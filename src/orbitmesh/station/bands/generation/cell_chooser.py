@@ -9,6 +9,7 @@ import numpy as np
 from orbitmesh.orbit.link_graph import search_tree
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.protocol.tiers import PRIORITY_TIER
+from orbitmesh.station.admission.preemption import Contender, StreamCounts, VictimSearch
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.cell_client import CellClient
 from orbitmesh.station.bands.scheduler.cell_map import CellMap
@@ -27,13 +28,19 @@ LOAD_SLACK = 16
 
 class CellChooser:
     def __init__(
-        self, services: StationServices, cell_map: CellMap, clients: Sequence[CellClient], lost: Set[int]
+        self,
+        services: StationServices,
+        cell_map: CellMap,
+        clients: Sequence[CellClient],
+        lost: Set[int],
+        stream_counts: Sequence[StreamCounts],
     ) -> None:
-        """The caller keeps lost up to date."""
+        """The caller keeps lost, and each cell's stream_counts, up to date."""
         self._services = services
         self._cell_map = cell_map
         self._clients = clients
         self._lost = lost
+        self._stream_counts = stream_counts
         self._delays: list[float] = []
         self._delay_time = -math.inf
 
@@ -58,11 +65,11 @@ class CellChooser:
         if anchor >= 0:
             home = self._clients[self._cell_map.get_cell(anchor)]
             # A resume keeps its rows, and perhaps its slot. If the cell has none, it moves from there.
-            if is_resume and home in clients:
+            if is_resume and home in (clients if open_clients else self._list_victim_cells(clients, request)):
                 return home.cell
             if home in open_clients and self._is_below(home, MAX_CACHED_LOAD_FACTOR):
                 return home.cell
-        return self._choose_nearby_cell(open_clients or clients)
+        return self._choose_nearby_cell(open_clients or self._list_victim_cells(clients, request))
 
     def find_other_cell(self, request: StreamRequest, cell: int, is_resume: bool) -> int | None:
         """Return a cell with room for a stream for which cell has no slot, or None."""
@@ -74,6 +81,21 @@ class CellChooser:
             and self._get_delay(item) < math.inf
         ]
         return self._choose_nearby_cell(clients) if clients else None
+
+    def _list_victim_cells(self, clients: list[CellClient], request: StreamRequest) -> list[CellClient]:
+        """Return the clients with a stream of the key and tier that request would preempt first, or all."""
+        counts = sum(self._stream_counts, StreamCounts())
+        streams = {
+            group: Contender(*group, self._services.accounts.get_limits(group[0]).weight)
+            for client in clients
+            for group in self._stream_counts[client.cell]
+        }
+        contender = Contender(
+            request.scope, request.tier, self._services.accounts.get_limits(request.scope).weight
+        )
+        for group in VictimSearch(contender, request.tier, streams, counts).candidates[:1]:
+            return [client for client in clients if group in self._stream_counts[client.cell]]
+        return clients
 
     def _has_room(self, client: CellClient, request: StreamRequest, is_resume: bool) -> bool:
         """A resume and a priority request precede the prompts of a backlog."""

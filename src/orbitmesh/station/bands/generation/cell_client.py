@@ -6,7 +6,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.scheduler_messages import Placements, StationRequirements, StreamRequirements
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.bands.requirement_changes import RequirementEncoder
-from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S, LEADER_TIMEOUT_S
+from orbitmesh.station.bands.scheduler.scheduler_host import LEADER_TIMEOUT_S
 
 
 class CellClient:
@@ -29,11 +29,6 @@ class CellClient:
 
     def record_offer(self, offer: Placements) -> None:
         self.offer, self._offer_time, self.stream_count = offer, self._environment.now, offer.stream_count
-
-    def is_full(self, scope: str) -> bool:
-        """Return whether scope's requests wait for a slot, and not for a scheduler or for their backlog."""
-        is_current = self._environment.now < self._offer_time + 2 * HEARTBEAT_INTERVAL_S
-        return self.offer.is_full and is_current and scope not in self.offer.backlogged_scopes
 
     def count_offered_slots(self, scope: str) -> int:
         return 0 if scope in self.offer.backlogged_scopes else self.offer.free_slot_count

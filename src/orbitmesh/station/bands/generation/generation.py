@@ -98,14 +98,18 @@ class BandGeneration(GenerationBase):
     def start(self, services: BandServices) -> None:
         self._services = services
         self._environment = services.environment
-        self._start_time = services.environment.now
+        self.restart_queue_timeout()
         self.routes = RouteSender(services.environment, services.network)
         self.key = services.environment.random.getrandbits(62)
         self._replicas = KvReplicaSet(services, self)
         self._prefill = StreamPrefill(services, self, self._replicas, self._handle_prefill_reply)
-        self._stalls.restart_progress_timeout(self._start_time)
+        self._stalls.restart_progress_timeout(services.environment.now)
         if self.has_output and (location := self._replicas.earlier_location) and location.run_id:
             self._earlier_run = EarlierRun(services, location, len(self.token_ids), self._handle_earlier_run)
+
+    def restart_queue_timeout(self) -> None:
+        self.queue_deadline = self._environment.now + MAX_QUEUE_TIME_S
+        """It is refused if it has no placement by then."""
 
     def list_satellites(self) -> list[int]:
         return [*self._prefill.list_satellites(), *self._replicas.list_satellites()]
@@ -226,7 +230,7 @@ class BandGeneration(GenerationBase):
         now, is_decoding = self._environment.now, self.phase is Phase.DECODING
         self._record_change()
         if self._placement is None:
-            if now > self._start_time + MAX_QUEUE_TIME_S:
+            if now > self.queue_deadline:
                 self.fail(StreamError("overloaded", "Every lane is at capacity. Retry later."))
             return
         host_delay_s = self._services.window.host_delay_s
@@ -539,9 +543,8 @@ class BandGeneration(GenerationBase):
     @fail_on_exception
     def _release_rows(self) -> None:
         if self.key:
-            self._record_change()
+            self.report_change()
             self._services.restarts.record_end(self.key)
         if self.phase is not Phase.WAITING:
             self._prefill.suspend_job()
             self._replicas.close_run(self.routes.route)
-            self.report_change()

@@ -1,19 +1,20 @@
 """Decides which waiting streams get a lane, and how many new prompts each station may send."""
 
 import math
-from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from statistics import median_low
 
 import numpy as np
 
 from orbitmesh.protocol.scheduler_messages import Placement, Placements, StreamRequirements
-from orbitmesh.protocol.tiers import DEFAULT_TIER, PRIORITY_TIER
+from orbitmesh.protocol.tiers import DEFAULT_TIER
+from orbitmesh.station.admission.preemption import StreamCounts
 from orbitmesh.station.bands.scheduler.backlog import Backlog
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
 from orbitmesh.station.bands.scheduler.recovery_limit import RecoveryLimit
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
+from orbitmesh.station.bands.scheduler.slot_preemption import SlotPreemption
 
 SLOWDOWN_LATENESS_S = 0.004
 """Above this average lateness, all prefill is predicted to slow in proportion to it."""
@@ -23,6 +24,9 @@ class SlotAdmission:
     def __init__(self, cell: Cell, allocator: LaneAllocator) -> None:
         self._cell = cell
         self._allocator = allocator
+        self._preemption = SlotPreemption(cell, allocator)
+        self.foreign_counts = StreamCounts()
+        """The streams of the other cells."""
         self._lateness_by_station: dict[int, float] = {}
         self._free_slot_count = 0
         self._load = 0.0
@@ -31,8 +35,6 @@ class SlotAdmission:
         """The API keys with a resume that waits for the recovery limit, and precedes their new prompts."""
         self._full_stations: set[int] = set()
         """The stations that reach only a part of the shell, in which one of their streams found no slot."""
-        self._unseated: list[ScheduledStream] = []
-        """The priority streams that found no slot."""
         self._backlogged_scopes: tuple[str, ...] | None = ()
         self._waiting: list[ScheduledStream] = []
         """The streams without a lane, in the order of their arrival."""
@@ -44,22 +46,23 @@ class SlotAdmission:
     def record_lateness(self, station: int, lateness_s: float) -> None:
         self._lateness_by_station[station] = lateness_s
 
-    def assign_waiting_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
+    def assign_waiting_streams(self, streams: list[ScheduledStream], now: float) -> Iterator[None]:
         """Give lanes to the streams without one: by tier, then to the key with the fewest slots by weight.
 
         Offers only limit the streams that wait here. This admits each prompt, and so cannot overshoot.
         """
         assigned = [stream.requirements for stream in streams if stream.lane]
-        slot_counts = Counter(item.scope for item in assigned)
+        counts = count_streams(streams) + self.foreign_counts
         limit = RecoveryLimit((item for item in assigned if item.ready_holders is None), len(assigned))
-        resuming_scopes, full_stations, unseated = set(), set(), []
+        resuming_scopes, full_stations, slot_counts = set(), set(), counts.copy()
         shares: dict[ScheduledStream, float] = {}
         ranks = {stream: rank for rank, stream in enumerate(self._waiting)}
         waiting = (stream for stream in streams if stream.lane is None)
         self._waiting = sorted(waiting, key=lambda item: ranks.get(item, len(ranks)))
         for stream in sorted(self._waiting, key=lambda item: item.requirements.get_admission_rank()):
-            shares[stream] = slot_counts[stream.requirements.scope] / stream.requirements.weight
-            slot_counts[stream.requirements.scope] += 1
+            item = stream.requirements
+            shares[stream] = slot_counts[item.scope, item.tier] / item.weight
+            slot_counts[item.scope, item.tier] += 1
         for stream in sorted(shares, key=lambda item: (item.requirements.tier, shares[item])):
             item = stream.requirements
             if not limit.may_start(item):
@@ -69,16 +72,16 @@ class SlotAdmission:
                 stream.is_stranded = not self._cell.view.is_whole_shell
                 continue
             self._cell.budget.release_earlier_generations(item)
-            if self._allocator.require_lane(stream):
+            if self._take_lane(stream, streams, counts, now):
+                stream.admission_time = now
+                counts[item.scope, item.tier] += 1
                 limit.record_start(item)
                 if item.prefill_count:
                     self._record_backlog(self._backlog.add_prompt(item))
             else:
                 full_stations.add(stream.station)
-                if item.tier == PRIORITY_TIER:
-                    unseated.append(stream)
             yield
-        self._resuming_scopes, self._full_stations, self._unseated = resuming_scopes, full_stations, unseated
+        self._resuming_scopes, self._full_stations = resuming_scopes, full_stations
         view = self._cell.view
         self._is_full = any(
             np.isfinite(view.get_route_delays(station)[view.get_usable()]).all() for station in full_stations
@@ -105,16 +108,16 @@ class SlotAdmission:
         slot_count = 0 if scopes is None or station in self._full_stations else self._free_slot_count
         is_full = self._is_full and scopes is not None
         scopes = tuple(sorted(self._resuming_scopes.union(scopes or ())))
-        keys = tuple(stream.requirements.key for stream in self._unseated if stream.station == station)
-        return Placements(
-            placements,
-            slot_count,
-            scopes,
-            self._cell.view.get_lost(),
-            is_full,
-            self._load,
-            unseated_keys=keys,
-        )
+        return Placements(placements, slot_count, scopes, self._cell.view.get_lost(), is_full, self._load)
+
+    def _take_lane(
+        self, stream: ScheduledStream, streams: list[ScheduledStream], counts: StreamCounts, now: float
+    ) -> bool:
+        if not self._allocator.require_lane(stream):
+            return self._preemption.take_lane(stream, streams, counts, now)
+        if stream.requirements.needs_headroom:
+            self._preemption.end_flex_stream(stream, streams, counts)
+        return True
 
     def _has_prompt_room(self, item: StreamRequirements) -> bool:
         """A priority prompt may use the default tier's room, or else its own."""
@@ -126,6 +129,11 @@ class SlotAdmission:
 
     def _record_backlog(self, backlog: Backlog) -> None:
         self._backlog, self._loads = backlog, backlog.predict_loads(self._slowdown)
+
+
+def count_streams(streams: Iterable[ScheduledStream]) -> StreamCounts:
+    """Only those with a slot count."""
+    return StreamCounts((item.requirements.scope, item.requirements.tier) for item in streams if item.lane)
 
 
 def get_host_slowdown(lateness_by_stream: Sequence[float]) -> float:

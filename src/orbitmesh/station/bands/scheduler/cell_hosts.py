@@ -8,6 +8,7 @@ from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport,
 from orbitmesh.protocol.scheduler_messages import Placements, StationRequirements
 from orbitmesh.routing.network import Network
 from orbitmesh.routing.outages import OutageNotices
+from orbitmesh.station.admission.preemption import StreamCounts
 from orbitmesh.station.bands.scheduler.cell_map import CellMap
 from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S, SchedulerHost
 from orbitmesh.station.plan_directory import PlanDirectory
@@ -29,6 +30,8 @@ class CellHosts:
         ]
         self._silences: list[frozenset[int]] = [frozenset()] * len(self.hosts)
         """By cell, the silent satellites as its scheduler last reported them."""
+        self.stream_counts = [StreamCounts() for _ in self.hosts]
+        """By cell, as of its last heartbeat. They stay empty if there is only one cell."""
         self._outages = OutageNotices(environment, context, network)
         self._direct_reports: dict[int, tuple[float, LinkReport]] = {}
         """By satellite, the arrival time and content of its last report to this station."""
@@ -42,6 +45,8 @@ class CellHosts:
         host.record_leader(station)
         if station == host.leader:
             self._silences[message.cell] = message.silent_satellites
+            if (rows := message.stream_counts) is not None:
+                self.stream_counts[message.cell] = StreamCounts({row[:2]: row[2] for row in rows})
 
     def _handle_requirements(self, station: int, message: StationRequirements) -> None:
         self.hosts[message.cell].handle_requirements(station, message)
@@ -80,7 +85,8 @@ class CellHosts:
             if cell == 0:
                 # A notice replaces the previous one, so one scheduler announces the silences of all cells.
                 self._outages.announce_outage(silent | foreign)
-            host.send_heartbeats()
+            counts = self.stream_counts
+            host.send_heartbeats(sum((*counts[:cell], *counts[cell + 1 :]), StreamCounts()))
 
 
 def describe_schedulers(hosts: list[SchedulerHost]) -> dict[str, Any]:

@@ -1,7 +1,8 @@
 """Assigns streams to the slots of lanes, and keeps each lane's groups and each stream's holders current."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator, Sequence
+from dataclasses import replace
 from itertools import chain
 from random import Random
 
@@ -116,13 +117,37 @@ class LaneAllocator:
             self._leave_lane(stream, lane)
         stream.lane = stream.next_lane = stream.placement = None
 
-    def assign_lane(self, stream: ScheduledStream, max_cost: float, delay_cost: float = 0.0) -> bool:
+    def has_slot(self, stream: ScheduledStream, victims: Sequence[ScheduledStream]) -> bool:
+        """Return whether a stream without a lane would find a slot that victims leave in their bands.
+
+        Without victims, all bands count. The victims' rows stay in the budget.
+        """
+        if not victims and self._are_free_slots_reserved(stream):
+            return False
+        bands = {lane.band for victim in victims for lane in (victim.lane, victim.next_lane) if lane}
+        lanes = {band: self.bands[band].lanes for band in bands}
+        for band in bands:
+            remaining = ([item for item in lane.streams if item not in victims] for lane in lanes[band])
+            self.bands[band].lanes = [
+                replace(lane, streams=streams)
+                for lane, streams in zip(lanes[band], remaining, strict=True)
+                if streams
+            ]
+        (cost, _, _), _ = self._find_slot(stream, 0.0, bands or None)
+        for band in bands:
+            self.bands[band].lanes = lanes[band]
+        return cost < np.inf
+
+    def assign_lane(
+        self, stream: ScheduledStream, max_cost: float, delay_cost: float = 0.0, has_victims: bool = False
+    ) -> bool:
         """Give the stream its cheapest slot, as its lane or its next one, if that costs under max_cost.
 
-        delay_cost is added for each second of route delay from the stream's rows.
+        delay_cost is added for each second of route delay from the stream's rows. A stream that has_victims
+        adds none to the cell, and so may take a reserved slot.
         """
         requirements = stream.requirements
-        if stream.lane is None and requirements.tier != PRIORITY_TIER and self._are_free_slots_reserved():
+        if stream.lane is None and not has_victims and self._are_free_slots_reserved(stream):
             return False
         if stream.lane is None and not requirements.is_resume:
             others = (
@@ -133,16 +158,7 @@ class LaneAllocator:
             )
         if stream.lane and stream.lane.has_detour and not stream.lane.is_failover:
             delay_cost += DETOUR_COST_PER_S * (requirements.ready_holders is not None)
-        column_costs = self._get_column_costs(stream, delay_cost)
-        bands = [band for band in range(len(self.bands)) if self._cell.can_serve(band, requirements.model)]
-        # In a small shell, every band can have a ring over a pole. Its pairs then exchange over detours.
-        may_detour = stream.lane is None and all(
-            self._view.get_planning_delays(band).min() == np.inf for band in bands
-        )
-        (cost, index, base_index), band = min(
-            ((self.bands[band].find_slot(stream, column_costs[band], may_detour), band) for band in bands),
-            default=((np.inf, 0, 0), 0),
-        )
+        (cost, index, base_index), band = self._find_slot(stream, delay_cost)
         if not cost < max_cost:
             return False
         lanes = self.bands[band].lanes
@@ -215,11 +231,32 @@ class LaneAllocator:
         firsts, ends = np.flatnonzero(np.diff(is_scheduled.ravel())).reshape(-1, 2).T
         return int(((ends - firsts + 1) // 2).sum()) * self._cell.ring_count
 
-    def _are_free_slots_reserved(self) -> bool:
-        """Return whether the streams whose links have ended need every free slot.
+    def _find_slot(
+        self, stream: ScheduledStream, delay_cost: float, allowed_bands: Container[int] | None = None
+    ) -> tuple[tuple[float, int, int], int]:
+        """Return the cheapest result of BandLanes.find_slot, and its band."""
+        column_costs, model = self._get_column_costs(stream, delay_cost), stream.requirements.model
+        bands = [band for band in range(len(self.bands)) if self._cell.can_serve(band, model)]
+        # In a small shell, every band can have a ring over a pole. Its pairs then exchange over detours.
+        may_detour = stream.lane is None and all(
+            self._view.get_planning_delays(band).min() == np.inf for band in bands
+        )
+        return min(
+            (
+                (self.bands[band].find_slot(stream, column_costs[band], may_detour), band)
+                for band in bands
+                if allowed_bands is None or band in allowed_bands
+            ),
+            default=((np.inf, 0, 0), 0),
+        )
+
+    def _are_free_slots_reserved(self, stream: ScheduledStream) -> bool:
+        """Return whether the streams whose links have ended need every free slot, and precede stream.
 
         They would otherwise stay on the polar satellites, which are the only spares of a full cell.
         """
+        if stream.requirements.tier == PRIORITY_TIER:
+            return False
         stream_count = sum(len(lane.streams) for band in self.bands for lane in band.lanes)
         return stream_count >= self.count_slots() and self._view.link_ends_s.max() > PLANNING_HORIZON_S
 

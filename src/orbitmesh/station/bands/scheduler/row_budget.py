@@ -1,7 +1,8 @@
 """The scheduler's account of the KV memory that its streams pin, on their holders and their workers."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -127,12 +128,32 @@ class RowBudget:
 
     def release_earlier_generations(self, requirements: StreamRequirements) -> None:
         """Free at once the rows that the stream is releasing, which a slot on their holders would reuse."""
-        if requirements.stream_digest is None:
-            return
+        if (digest := requirements.stream_digest) is not None:
+            keys = {key for key, _ in self._release_times}
+            self.release_streams({key for key in keys if self._reservations[key].stream_digest == digest})
+
+    def release_streams(self, keys: Collection[int]) -> None:
+        """Free at once the rows that the streams are releasing."""
         for key, satellite in self._release_times:
-            if self._reservations[key].stream_digest == requirements.stream_digest:
+            if key in keys:
                 self._release_times[key, satellite] = self._time
         self._free_released_rows()
+
+    def list_ended_keys(self) -> list[int]:
+        """Return the streams that have been removed, and still pin rows."""
+        items = ((key, self._reservations[key]) for key in {key for key, _ in self._release_times})
+        return [key for key, item in items if not (item.holders or item.workers)]
+
+    @contextmanager
+    def exclude_streams(self, keys: Iterable[int]) -> Iterator[None]:
+        """Count the streams' rows as free within the context, which must change no reservation."""
+        reservations = [self._reservations[key] for key in keys]
+        for sign in (-1, 1):
+            for reservation in reservations:
+                for satellite, layer_count in reservation.pinned_layers.items():
+                    self._add_layers(reservation, satellite, sign * layer_count)
+            if sign < 0:
+                yield
 
     def advance_time(self, now: float) -> None:
         """Free the rows that their satellites have released by now."""

@@ -42,6 +42,13 @@ class ScheduledStream:
     """Whether it has changed its slot since it last decoded."""
     is_stranded: bool = False
     """Whether it has lacked a slot, or room for its prompt, since the last heartbeat to its station."""
+    admission_time: float = 0.0
+    start_time: float = -math.inf
+    """Its station gets no placement before this time."""
+    search_time: float = -math.inf
+    """The earliest time of the next search for victims."""
+    preemptor_tier: int | None = None
+    """Set once another stream has got its slot. It then only waits for its station to end it."""
     holders: set[int] = field(default_factory=set)
     ring_holders: tuple[tuple[int, ...], ...] = ()
     """holders by ring, or empty if they have changed since the last update_placement."""

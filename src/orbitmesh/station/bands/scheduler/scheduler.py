@@ -15,8 +15,9 @@ from orbitmesh.protocol.scheduler_messages import (
     StationRequirements,
     StreamRequirements,
 )
+from orbitmesh.station.admission.preemption import StreamCounts
 from orbitmesh.station.bands.prefill.scheduler import PrefillScheduler
-from orbitmesh.station.bands.scheduler.admission import SlotAdmission
+from orbitmesh.station.bands.scheduler.admission import SlotAdmission, count_streams
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.cell_map import CellArea
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
@@ -42,6 +43,8 @@ class BandScheduler:
         self._streams: dict[int, dict[int, ScheduledStream]] = {}
         """By station and key."""
         self._congested_stations: set[int] = set()
+        self._time = now
+        """That of the last pass."""
         self._allocator = LaneAllocator(cell, random, now)
         self._mover = StreamMover(cell, self._allocator, now)
         self._replicas = ReplicaPlacer(cell, random)
@@ -56,6 +59,9 @@ class BandScheduler:
 
     def record_drains(self, nodes: frozenset[int]) -> None:
         self._allocator.invalidate_bands(self.view.record_drains(nodes))
+
+    def record_foreign_counts(self, counts: StreamCounts) -> None:
+        self._admission.foreign_counts = counts
 
     def record_requirements(self, station: int, message: StationRequirements, now: float) -> None:
         """Replace the station's streams. One that is the same object as before has not changed."""
@@ -77,7 +83,7 @@ class BandScheduler:
             if (known := streams.get(requirements.key)) is None:
                 streams[requirements.key] = self._adopt_stream(station, requirements, now)
                 continue
-            if requirements is known.requirements:
+            if requirements is known.requirements or known.preemptor_tier is not None:
                 continue
             if requirements.ready_holders != known.requirements.ready_holders:
                 self._allocator.invalidate_groups(lane.band for lane in (known.lane, known.next_lane) if lane)
@@ -100,9 +106,10 @@ class BandScheduler:
             self.view.update_starvation(2 * congested_count > self.count_streams())
         )
         self._allocator.invalidate_bands(self.view.update_regions(now))
-        streams = [stream for streams in self._streams.values() for stream in streams.values()]
+        self._time, streams = now, self._list_streams()
         self._allocator.update_reference_time([stream.requirements.context_length for stream in streams])
-        yield from self._admission.assign_waiting_streams(streams)
+        yield from self._admission.assign_waiting_streams(streams, now)
+        streams = self._list_streams()
         # A later link report marks its bands for the next call.
         stale_bands = self._allocator.take_stale_bands()
         yield from self._mover.move_streams(streams, stale_bands, now)
@@ -123,13 +130,25 @@ class BandScheduler:
         return self._prefill.list_pipelines()
 
     def create_message(self, station: int, placements: dict[int, Placement]) -> Placements:
-        return self._admission.create_message(station, placements)
+        message = self._admission.create_message(station, placements)
+        for key, stream in self._streams.get(station, {}).items():
+            if stream.preemptor_tier is not None:
+                message.preemptor_tiers[key] = stream.preemptor_tier
+            elif self._time < stream.start_time:
+                message.reserved_keys += (key,)
+        return message
+
+    def list_stream_counts(self) -> tuple[tuple[str, int, int], ...] | None:
+        """Return Placements.stream_counts."""
+        if self.view.is_whole_shell:
+            return None
+        return tuple((*group, count) for group, count in count_streams(self._list_streams()).items())
 
     def get_placements(self, station: int) -> dict[int, Placement]:
         """Return those that differ from what the station last said that it has."""
         placements = {}
         for key, stream in self._streams.get(station, {}).items():
-            if stream.placement and not stream.is_confirmed:
+            if stream.placement and not stream.is_confirmed and self._time >= stream.start_time:
                 stream.is_confirmed = stream.placement == stream.requirements.placement
                 if not stream.is_confirmed:
                     placements[key] = stream.placement
@@ -141,6 +160,10 @@ class BandScheduler:
         for stream in streams:
             stream.is_stranded = False
         return tuple(stream.requirements.key for stream in streams)
+
+    def _list_streams(self) -> list[ScheduledStream]:
+        streams = chain(*(streams.values() for streams in self._streams.values()))
+        return [stream for stream in streams if stream.preemptor_tier is None]
 
     def _record_failover(self, stream: ScheduledStream, placement: Placement) -> None:
         """A stream that is moving to this cell may fail over in the previous one, and keeps its slot here."""
@@ -165,7 +188,7 @@ class BandScheduler:
 
     def _adopt_stream(self, station: int, requirements: StreamRequirements, now: float) -> ScheduledStream:
         """Continue with an earlier scheduler's placement, if all its satellites are in the cell."""
-        stream, placement = ScheduledStream(station, requirements), requirements.placement
+        stream, placement = ScheduledStream(station, requirements, admission_time=now), requirements.placement
         if placement is None and (predecessor := self._find_predecessor(station, requirements)):
             self._allocator.transfer_slot(predecessor, stream)
             del self._streams[predecessor.station][predecessor.requirements.key]

@@ -13,6 +13,7 @@ from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements, StationRequirements
 from orbitmesh.routing.network import Network
+from orbitmesh.station.admission.preemption import StreamCounts
 from orbitmesh.station.bands.requirement_changes import RequirementDecoder
 from orbitmesh.station.bands.scheduler.cell_map import CellMap, list_candidate_groups
 from orbitmesh.station.bands.scheduler.fleet_view import REFRESH_INTERVAL_S
@@ -165,12 +166,17 @@ class SchedulerHost:
             self._queue_requirements(station)
         return self._scheduler.view.get_silent()
 
-    def send_heartbeats(self) -> None:
+    def send_heartbeats(self, foreign_counts: StreamCounts) -> None:
         assert self._scheduler is not None
         scheduler = self._scheduler
+        scheduler.record_foreign_counts(foreign_counts)
+        stream_counts = scheduler.list_stream_counts()
         for station in (*self._network.list_stream_processes(), *self._context.nodes.schedulers):
             message = scheduler.create_message(station, {})
-            message.stranded_keys = scheduler.take_stranded_keys(station)
+            message.stranded_keys, message.stream_counts = (
+                scheduler.take_stranded_keys(station),
+                stream_counts,
+            )
             self._send_placements(scheduler, station, message)
 
     def _send_placements(self, scheduler: BandScheduler, station: int, message: Placements) -> None:
@@ -226,7 +232,7 @@ class SchedulerHost:
         previous_losses, self._sent_losses = self._sent_losses, scheduler.view.get_lost()
         for station in self._station_times:
             message = scheduler.create_message(station, scheduler.get_placements(station))
-            has_reply = message.placements or message.unseated_keys
+            has_reply = message.placements or message.preemptor_tiers or message.reserved_keys
             is_new = has_reply and message != self._sent_placements.get(station)
             if is_new or message.lost_satellites != previous_losses:
                 self._sent_placements[station] = message
