@@ -154,3 +154,11 @@ def test_many_keys_with_one_prompt_each_close_admission_for_a_new_key(speed, key
     """Each key delays the new prompt by 0.5 s / speed."""
     prompts = [(1, str(index), 1, 2, 0) for index in range(key_count)]
     assert predict_loads(*prompts[:-1], speed=speed)[1] <= 1 < predict_loads(*prompts, speed=speed)[1]
+
+
+@pytest.mark.parametrize("weights", [(0.01, 0.01), (100, 100), (20, 80)])
+def test_key_without_a_prompt_is_judged_by_its_own_weight(driver, weights):
+    prompts = [replace(item, weight=weights[0]) for item in create_prompts(range(50), 600)]
+    assert len(place_prompts(driver, prompts)) < len(prompts)
+    (short,) = create_prompts([100], 8, "other")
+    assert short.key in place_prompts(driver, [*prompts, replace(short, weight=weights[1])])

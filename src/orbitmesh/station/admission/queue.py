@@ -57,6 +57,8 @@ Generation = TypeVar("Generation", bound=Admissible)
 class _QueueEntry(Generic[Generation]):
     generation: Generation
     arrival_time: float
+    refusal_time: float = math.inf
+    """If it is a resume that this station has refused, when that first happened."""
     victim: Generation | None = None
     """It ends once this one is placed, and so leaves it room in the station's congestion window."""
 
@@ -69,8 +71,9 @@ class _QueueEntry(Generic[Generation]):
         return self.generation.request.tier
 
     @property
-    def rank_in_scope(self) -> tuple[int, bool, bool]:
-        return -self.generation.admission, not self.generation.has_output, self.generation.is_retry
+    def rank_in_scope(self) -> tuple[int, bool, bool, float]:
+        generation = self.generation
+        return -generation.admission, not generation.has_output, generation.is_retry, self.refusal_time
 
     @property
     def is_flex(self) -> bool:
@@ -155,6 +158,9 @@ class AdmissionQueue(Generic[Generation]):
             return
         is_new = not (generation.has_output or generation.request.was_admitted)
         generation.is_retry = is_new and self._refusals.is_retry(generation.request, self._environment.now)
+        refusal_time = self._refusals.find_first_refusal(generation.request, self._environment.now)
+        if generation.has_output and refusal_time is not None:
+            entry.refusal_time = refusal_time
         if self._is_next(entry) and self._try_admission(entry):
             return
         self._entries.append(entry)
@@ -248,7 +254,7 @@ class AdmissionQueue(Generic[Generation]):
 
     def _get_rank(
         self, entry: _QueueEntry[Generation], usage: StreamCounts
-    ) -> tuple[bool, int, float, tuple[int, bool, bool], float]:
+    ) -> tuple[bool, int, float, tuple[int, bool, bool, float], float]:
         """The entry with the lowest rank is admitted first."""
         share = usage[entry.scope, entry.tier] / self._accounts.get_limits(entry.scope).weight
         is_new_load = entry.generation.admission is not Admission.COMPLETE
@@ -375,10 +381,19 @@ class AdmissionQueue(Generic[Generation]):
             self._network.send(process, usage)
 
     def _refuse_overdue_entries(self) -> None:
+        """An entry may now overtake others of its key that lack capacity, but no resume."""
         while self._entries and self._environment.now - self._entries[0].arrival_time >= MAX_QUEUE_TIME_S:
             entry = self._entries.pop(0)
-            if not (entry.generation.is_stopped or self._try_admission(entry)):
+            if entry.generation.is_stopped:
+                continue
+            if self._follows_resume(entry) or not self._try_admission(entry):
                 self._refuse_entry(entry)
+
+    def _follows_resume(self, entry: _QueueEntry[Generation]) -> bool:
+        return not entry.generation.has_output and any(
+            other.generation.has_output and other.scope == entry.scope and other.tier <= entry.tier
+            for other in self._entries
+        )
 
     def _count_local_usage(self) -> StreamCounts:
         usage = StreamCounts(_get_group(item.request) for item in self._running if not item.is_stopped)

@@ -9,6 +9,7 @@ import numpy as np
 from orbitmesh.protocol.scheduler_messages import Placement, Placements, StreamRequirements
 from orbitmesh.protocol.tiers import DEFAULT_TIER
 from orbitmesh.station.admission.preemption import StreamCounts
+from orbitmesh.station.admission.refusal_history import FirstTimeTable
 from orbitmesh.station.bands.scheduler.backlog import Backlog
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
@@ -32,7 +33,9 @@ class SlotAdmission:
         self._load = 0.0
         self._is_full = False
         self._resuming_scopes: set[str] = set()
-        """The API keys with a resume that waits for the recovery limit, and precedes their new prompts."""
+        """The API keys with a resume that waits, and precedes their new prompts."""
+        self._resume_times = FirstTimeTable()
+        """By stream digest, since when a stream has waited for a slot, also in its refused generations."""
         self._full_stations: set[int] = set()
         """The stations that reach only a part of the shell, in which one of their streams found no slot."""
         self._backlogged_scopes: tuple[str, ...] | None = ()
@@ -54,38 +57,39 @@ class SlotAdmission:
         assigned = [stream.requirements for stream in streams if stream.lane]
         counts = count_streams(streams) + self.foreign_counts
         limit = RecoveryLimit((item for item in assigned if item.ready_holders is None), len(assigned))
-        resuming_scopes, full_stations, slot_counts = set(), set(), counts.copy()
+        resumes: list[StreamRequirements] = []
+        full_stations, slot_counts = set(), counts.copy()
         shares: dict[ScheduledStream, float] = {}
         ranks = {stream: rank for rank, stream in enumerate(self._waiting)}
         waiting = (stream for stream in streams if stream.lane is None)
         self._waiting = sorted(waiting, key=lambda item: ranks.get(item, len(ranks)))
-        for stream in sorted(self._waiting, key=lambda item: item.requirements.get_admission_rank()):
+        for stream in sorted(self._waiting, key=lambda item: self._get_rank(item.requirements, now)):
             item = stream.requirements
             shares[stream] = slot_counts[item.scope, item.tier] / item.weight
             slot_counts[item.scope, item.tier] += 1
         for stream in sorted(shares, key=lambda item: (item.requirements.tier, shares[item])):
             item = stream.requirements
             if not limit.may_start(item):
-                resuming_scopes.add(item.scope)
+                resumes.append(item)
                 continue
-            if item.prefill_count and not item.is_resume and not self._has_prompt_room(item):
+            if not (item.is_resume or self._may_start_prompt(item, resumes)):
                 stream.is_stranded = not self._cell.view.is_whole_shell
                 continue
             self._cell.budget.release_earlier_generations(item)
             if self._take_lane(stream, streams, counts, now):
                 stream.admission_time = now
+                self._resume_times.remove_key(item.stream_digest)
                 counts[item.scope, item.tier] += 1
                 limit.record_start(item)
                 if item.prefill_count:
                     self._record_backlog(self._backlog.add_prompt(item))
             else:
                 full_stations.add(stream.station)
+                if item.is_resume and self._reaches_cell(stream.station):
+                    resumes.append(item)
             yield
-        self._resuming_scopes, self._full_stations = resuming_scopes, full_stations
-        view = self._cell.view
-        self._is_full = any(
-            np.isfinite(view.get_route_delays(station)[view.get_usable()]).all() for station in full_stations
-        )
+        self._resuming_scopes, self._full_stations = {item.scope for item in resumes}, full_stations
+        self._is_full = any(map(self._reaches_cell, full_stations))
 
     def update_offer(self, streams: list[ScheduledStream], backlog: Backlog) -> None:
         """streams have lanes, and backlog has their prompts."""
@@ -119,13 +123,27 @@ class SlotAdmission:
             self._preemption.end_flex_stream(stream, streams, counts)
         return True
 
+    def _get_rank(self, item: StreamRequirements, now: float) -> tuple[int, bool, bool, float]:
+        """Return its order among its scope's streams that wait for a slot."""
+        time = self._resume_times.record_key(item.stream_digest, now) if item.is_resume else now
+        return *item.get_admission_rank(), time
+
+    def _reaches_cell(self, station: int) -> bool:
+        view = self._cell.view
+        return bool(np.isfinite(view.get_route_delays(station)[view.get_usable()]).all())
+
+    def _may_start_prompt(self, item: StreamRequirements, resumes: list[StreamRequirements]) -> bool:
+        """resumes are of its tier or a higher one, and have got no slot in this pass."""
+        if any((resume.scope, resume.model) == (item.scope, item.model) for resume in resumes):
+            return False
+        return not item.prefill_count or self._has_prompt_room(item)
+
     def _has_prompt_room(self, item: StreamRequirements) -> bool:
         """A priority prompt may use the default tier's room, or else its own."""
-        if item.tier <= DEFAULT_TIER and self._loads.get_load(item.scope) <= 1:
-            return True
-        if item.tier == DEFAULT_TIER:
-            return False
-        return self._backlog.predict_loads(self._slowdown, item.tier).get_load(item.scope) <= 1
+        return any(
+            self._backlog.predict_loads(self._slowdown, tier, item.weight).get_load(item.scope) <= 1
+            for tier in {max(item.tier, DEFAULT_TIER), item.tier}
+        )
 
     def _record_backlog(self, backlog: Backlog) -> None:
         self._backlog, self._loads = backlog, backlog.predict_loads(self._slowdown)

@@ -70,13 +70,16 @@ class Backlog:
         work = WaitingWork(item.scope, item.weight, work_s, slack_s, item.is_resume, item.tier)
         return replace(self, prompts=[*self.prompts, work])
 
-    def predict_loads(self, slowdown: float, tier: int = DEFAULT_TIER) -> Loads:
-        """Return the loads for a new prompt of tier. The prompts of lower tiers do not count."""
+    def predict_loads(self, slowdown: float, tier: int = DEFAULT_TIER, weight: float | None = None) -> Loads:
+        """Return the loads for a new prompt of tier. The prompts of lower tiers do not count.
+
+        weight is that of a scope without prompts, and by default the highest of the others.
+        """
         ahead = replace(self, prompts=[prompt for prompt in self.prompts if prompt.tier <= tier])
         share = TIER_LIMIT_SHARE if tier in (PRIORITY_TIER, FLEX_TIER) else 1.0
-        return ahead._compute_loads(slowdown, share * self.prompt_limit)
+        return ahead._compute_loads(slowdown, share * self.prompt_limit, weight)
 
-    def _compute_loads(self, slowdown: float, prompt_limit: float) -> Loads:
+    def _compute_loads(self, slowdown: float, prompt_limit: float, weight: float | None) -> Loads:
         """Give each scope one more prompt, and find the one that is nearest to a limit.
 
         A prompt waits for the more urgent ones of its scope, and for as much of each other scope as the
@@ -88,7 +91,8 @@ class Backlog:
         short_work_s = SHORT_POSITION_COUNT * self.position_s
         rows += [(index, True, 0.0, short_work_s) for index in range(len(weights) + 1)]
         columns = np.array(sorted(rows)).T
-        scopes, scope_weights = columns[0].astype(np.int64), np.array([*weights.values(), 1.0])
+        scopes = columns[0].astype(np.int64)
+        scope_weights = np.array([*weights.values(), weight or max(weights.values(), default=1.0)])
         # A prompt has one pipeline, so even the longest delays the others only as much as that one's share.
         works = np.minimum(slowdown * columns[3], MAX_WAIT_S + MAX_SLACK_S)
         totals = np.bincount(scopes, works)
