@@ -2,6 +2,9 @@
 
 import asyncio
 from random import SystemRandom
+from unittest.mock import AsyncMock
+
+import pytest
 
 from orbitmesh.runtime.common.disks import MemoryDisk
 from orbitmesh.runtime.drivers.ground_driver import GroundDriver
@@ -74,3 +77,20 @@ def test_work_in_steps_lets_the_event_loop_run_between_them(tiny_model):
 
     asyncio.run(run_driver())
     assert events[:10] == ["step", "request"] * 5
+
+
+@pytest.mark.parametrize("request_error", [None, ZeroDivisionError], ids=["callback", "request"])
+def test_exception_in_a_store_request_or_its_callback_stops_the_node(tiny_model, request_error):
+    deployment = create_probe_deployment(tiny_model)
+    book, shared = AddressBook(create_inboxes([0]), {}, None), SharedMemory(deployment.scenario, 1)
+    store = AsyncMock(**{"execute.side_effect": request_error})
+
+    async def run_driver():
+        shared.clock.advance_time(0)
+        endpoint = DatagramEndpoint(0, None, book, shared.clock)
+        driver = GroundDriver(0, deployment, shared, endpoint, MemoryDisk(), store)
+        driver.execute_transactions(0, [], lambda _results: 1 / 0)
+        await asyncio.wait_for(driver.failure, 30)
+
+    with pytest.raises(ZeroDivisionError):
+        asyncio.run(run_driver())

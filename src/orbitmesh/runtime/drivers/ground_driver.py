@@ -68,7 +68,7 @@ class GroundDriver(ProcessDriver):
     ) -> None:
         task = self._loop.create_task(self._request_store(transactions, callback))
         self._store_tasks.add(task)
-        task.add_done_callback(self._store_tasks.discard)
+        task.add_done_callback(self._finish_store_task)
 
     def is_node_ready(self) -> bool:
         node = self.environment.node
@@ -85,6 +85,12 @@ class GroundDriver(ProcessDriver):
                 self.environment.store_refusal = str(error)
             results = None
         self.enter_node(callback, results)
+
+    def _finish_store_task(self, task: asyncio.Task[None]) -> None:
+        """The result of a request is an event like any other, so its exception stops the node."""
+        self._store_tasks.discard(task)
+        if not (task.cancelled() or self.failure.done()) and (error := task.exception()):
+            self.failure.set_exception(error)
 
     def _run_callback(self, callback: Callable[[], None]) -> None:
         self.enter_node(self.environment.call_now, callback)
