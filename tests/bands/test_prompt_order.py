@@ -6,6 +6,7 @@ from itertools import groupby, pairwise
 import pytest
 
 from orbitmesh.protocol.prefill_messages import PromptRank
+from orbitmesh.protocol.timeouts import PREFILL_STALL_S
 from orbitmesh.satellite.bands.prefill.prompt_order import (
     MAX_CHUNK_GAP_S,
     MAX_YIELD_S,
@@ -100,3 +101,16 @@ def test_later_boards_prefer_the_key_with_less_work_for_its_weight():
     prompts = [driver.add_prompt(0, 200, **rank) for rank in ranks]
     heavy_s, one_s, two_s, _ = (prompt.get_yield_time(prompts) for prompt in prompts)
     assert heavy_s < one_s < two_s
+
+
+def test_overdue_prompts_leave_a_resume_its_precedence(monkeypatch):
+    monkeypatch.setitem(globals(), "STOP_S", 0.11)
+    driver = EntranceDriver()
+    driver.add_prompt(0, 1500, is_resume=True)
+    for run_id in range(1, 16):
+        driver.add_prompt(run_id, 1000)
+    run_ids = driver.admit_chunks(1000)
+    assert run_ids.count(0) >= 400
+    for run_id in range(1, 16):
+        indexes = [0, *(index for index, item in enumerate(run_ids) if item == run_id), len(run_ids)]
+        assert max(b - a for a, b in pairwise(indexes)) * STOP_S < PREFILL_STALL_S - 1

@@ -11,6 +11,8 @@ DEADLINE_PER_POSITION_S: Final = 0.1
 """A prompt's deadline is its arrival plus this for each unstarted position, so that short ones go first."""
 MAX_CHUNK_GAP_S: Final = 1.5
 """A prompt that has had no chunk for this long goes first, so that its station sees progress."""
+MAX_OVERDUE_LEAD: Final = 4
+"""Overdue prompts get at most half of the chunks and this many more, unless their gap has doubled."""
 MAX_LOOKAHEAD_COUNT: Final = 128
 """Keys compete with their next prompt's length, up to this many positions. Longer prompts interleave."""
 MAX_YIELD_S: Final = 2.5
@@ -59,6 +61,8 @@ class PromptOrder:
         """The positions per unit of weight to which an account that always waits has been entitled."""
         self._account_times: dict[Account, float] = {}
         """By account that waits or is ahead of _virtual_time, its admitted positions per unit of weight."""
+        self._overdue_lead = 0
+        """The recent chunks of overdue prompts, less the others."""
 
     def admit_chunk(self, prompts: Sequence[WaitingPrompt], now: float) -> WaitingPrompt:
         """Return the one of prompts whose chunk is next, and charge its account for that chunk."""
@@ -70,7 +74,10 @@ class PromptOrder:
             if account in waiting_times or time > self._virtual_time
         }
         chosen = min(prompts, key=lambda prompt: prompt.admission_time)
-        if now <= chosen.admission_time + MAX_CHUNK_GAP_S:
+        if now > chosen.admission_time + MAX_CHUNK_GAP_S * (1 + (self._overdue_lead == MAX_OVERDUE_LEAD)):
+            self._overdue_lead = min(self._overdue_lead + 1, MAX_OVERDUE_LEAD)
+        else:
+            self._overdue_lead = max(self._overdue_lead - 1, 0)
             chosen = min(heads, key=self._get_finish_time)
         chosen.admission_time = now
         time = self._account_times.get(chosen.account, self._virtual_time)
