@@ -59,3 +59,24 @@ def test_exception_in_a_pass_replaces_the_scheduler_and_ends_no_connection(tiny_
     assert running.end_time is None
     open_stream(cluster, create_token_ids(20, seed=1), 2).check_reply()
     running.check_reply()
+
+
+@pytest.mark.parametrize("other_count", [1, 6])
+def test_stream_that_makes_every_pass_raise_blocks_no_other(tiny_model, monkeypatch, other_count):
+    choose_workers = Prompt.choose_workers
+
+    def raise_for_one_prompt(prompt):
+        if prompt.stream.requirements.scope == "bad":
+            raise ValueError("math domain error")
+        return choose_workers(prompt)
+
+    monkeypatch.setattr(logging.getLogger(scheduler_host.__name__), "filters", [])
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    bad = open_stream(cluster, create_token_ids(900), 2, scope="bad")
+    cluster.wait_until(lambda: bad.stream_id, 3)
+    monkeypatch.setattr(Prompt, "choose_workers", raise_for_one_prompt)
+    cluster.run_for(2)
+    others = [open_stream(cluster, create_token_ids(20, seed), 2, seed % 3) for seed in range(other_count)]
+    for stream in others:
+        stream.check_reply()
+    assert bad.end_time is None

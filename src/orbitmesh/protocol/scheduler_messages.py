@@ -39,6 +39,8 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Increased by the station when it moves the stream to its replica. A placement with less is obsolete."""
     is_failover: bool = False
     """Whether lane is a former replica, which may share its boards with other lanes."""
+    is_postponed: bool = False
+    """Whether the rebuild of the stream's rows waits for those of other streams."""
 
 
 class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
@@ -121,6 +123,27 @@ class CompleteListRequest(Message):
     cell: int = 0
 
 
+class ReachProbe(Message):
+    """From a scheduler, or a candidate that may replace one, to the other stations."""
+
+
+class ReachReply(Message):
+    """The reply to a ReachProbe."""
+
+
+class Reach(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The stations that a candidate for a scheduler is missing."""
+
+    unreachable_count: int = 0
+    """Those that have not replied for some seconds."""
+    unsteady_count: int = 0
+    """Those that have not replied throughout as many seconds."""
+
+    def exceeds(self, other: "Reach") -> bool:
+        """A station that has just left or returned makes neither candidate better."""
+        return self.unsteady_count < other.unreachable_count
+
+
 class Placements(Message):
     """From the scheduler to a station, by StreamRequirements.key."""
 
@@ -135,6 +158,7 @@ class Placements(Message):
     load: float = 0.0
     """The used share of the slots, or of the limit on a prompt's predicted wait if that is higher."""
     cell: int = 0
+    reach: Reach = Reach()
     stream_count: int = 0
     """Of all stations in the cell."""
     silent_satellites: frozenset[int] = frozenset()
@@ -149,4 +173,4 @@ class Placements(Message):
     """In a heartbeat, if there are several cells: (scope, tier, count) of the streams that have a slot."""
 
 
-SchedulerMessage = StationRequirements | CompleteListRequest | Placements
+SchedulerMessage = StationRequirements | ReachProbe | ReachReply | CompleteListRequest | Placements

@@ -11,6 +11,7 @@ from orbitmesh.routing.outages import OutageNotices
 from orbitmesh.station.admission.preemption import StreamCounts
 from orbitmesh.station.bands.scheduler.cell_map import CellMap
 from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S, SchedulerHost
+from orbitmesh.station.bands.scheduler.station_reach import StationReach
 from orbitmesh.station.plan_directory import PlanDirectory
 
 
@@ -22,9 +23,17 @@ class CellHosts:
         self._contact_plan = context.contact_plan
         self._network = network
         self.cell_map = CellMap(context, directory.lanes)
+        self._stations = StationReach(environment, context, network)
         self.hosts = [
             SchedulerHost(
-                environment, context, network, directory, self.cell_map, cell, self._repeat_silences
+                environment,
+                context,
+                network,
+                directory,
+                self.cell_map,
+                cell,
+                self._stations,
+                self._repeat_silences,
             )
             for cell in range(len(self.cell_map.areas))
         ]
@@ -42,7 +51,7 @@ class CellHosts:
 
     def _handle_placements(self, station: int, message: Placements) -> None:
         host = self.hosts[message.cell]
-        host.record_leader(station)
+        host.record_leader(station, message.reach)
         if station == host.leader:
             self._silences[message.cell] = message.silent_satellites
             if (rows := message.stream_counts) is not None:
@@ -76,6 +85,7 @@ class CellHosts:
     def _send_heartbeats(self) -> None:
         environment = self._environment
         environment.call_at(environment.now + HEARTBEAT_INTERVAL_S, self._send_heartbeats)
+        self._stations.update_reach(any(host.needs_probes for host in self.hosts))
         has_shifted = self.cell_map.update_areas()
         for cell, host in enumerate(self.hosts):
             if host.leader != environment.node_id:

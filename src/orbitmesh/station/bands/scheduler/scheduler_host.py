@@ -1,4 +1,7 @@
-"""Runs a cell's scheduler on its first candidate that can. Losing it, or having two, costs only time."""
+"""Runs a cell's scheduler on the first of the candidates that reach the most stations.
+
+Losing it, or having two, costs only time.
+"""
 
 import logging
 import math
@@ -11,7 +14,7 @@ from msgspec.structs import replace
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.link_messages import LinkReport
-from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements, StationRequirements
+from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements, Reach, StationRequirements
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.preemption import StreamCounts
 from orbitmesh.station.bands.requirement_changes import RequirementDecoder
@@ -19,6 +22,8 @@ from orbitmesh.station.bands.scheduler.cell_map import CellMap, list_candidate_g
 from orbitmesh.station.bands.scheduler.fleet_view import REFRESH_INTERVAL_S
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from orbitmesh.station.bands.scheduler.silence_filter import SilenceFilter
+from orbitmesh.station.bands.scheduler.station_reach import StationReach
+from orbitmesh.station.bands.scheduler.stream_quarantine import StreamQuarantine
 from orbitmesh.station.plan_directory import PlanDirectory
 
 HEARTBEAT_INTERVAL_S = 0.5
@@ -55,6 +60,7 @@ class SchedulerHost:
         directory: PlanDirectory,
         cell_map: CellMap,
         cell: int,
+        stations: StationReach,
         handle_new_leader: Callable[[int, int], None],
     ) -> None:
         """handle_new_leader takes cell and the station of its new scheduler."""
@@ -64,15 +70,17 @@ class SchedulerHost:
         self._directory = directory
         self._scheduler: BandScheduler | None = None
         self._cell_map, self._cell = cell_map, cell
+        self._stations = stations
         self._handle_new_leader = handle_new_leader
         groups = list_candidate_groups(context, cell, len(cell_map.areas))
         candidates = list(map(context.nodes.get_scheduler, chain(*groups)))
         self._ranks = {node: rank for rank, node in enumerate(candidates)}
         # A process that is no candidate has the last rank, and only follows the leader.
         rank = self._ranks.setdefault(environment.node_id, len(candidates))
-        is_candidate = rank < len(candidates)
+        self._is_candidate = is_candidate = rank < len(candidates)
         self._takeover_delay_s = LEADER_TIMEOUT_S * (rank // len(groups[0])) if is_candidate else math.inf
         self._leader, self._leader_deadline = candidates[0], environment.now
+        self._leader_reach = Reach()
         self._start_time = self._refresh_time = self._review_time = environment.now
         self._station_times: dict[int, float] = {}
         self._sent_placements: dict[int, Placements] = {}
@@ -86,6 +94,7 @@ class SchedulerHost:
         self._reporting_stations: dict[int, None] = {}
         """Those whose requirements have arrived since the start of that pass."""
         self._silences = SilenceFilter(environment, self._record_links)
+        self._quarantine = StreamQuarantine()
 
     @property
     def leader(self) -> int:
@@ -95,18 +104,24 @@ class SchedulerHost:
     def has_scheduler(self) -> bool:
         return self._scheduler is not None
 
+    @property
+    def needs_probes(self) -> bool:
+        """Whether this process has the scheduler, or may reach stations that the leader does not."""
+        is_leader = self.leader == self._environment.node_id
+        return is_leader or (self._is_candidate and self._leader_reach.unreachable_count > 0)
+
     def list_pipelines(self) -> list[tuple[int, ...]]:
         return self._scheduler.list_pipelines() if self._scheduler else []
 
-    def record_leader(self, station: int) -> None:
+    def record_leader(self, station: int, reach: Reach) -> None:
         """Call for each Placements of the cell."""
-        if (
-            self._ranks[station] <= self._ranks[self._get_leader(0.0)]
-            and station != self._environment.node_id
-        ):
+        node_id, present = self._environment.node_id, self._get_leader(0.0)
+        present_reach = self._stations.reach if present == node_id else self._leader_reach
+        precedes = self._ranks[station] < self._ranks[present] and not present_reach.exceeds(reach)
+        if station != node_id and (station == present or precedes or reach.exceeds(present_reach)):
             if station != self.leader:
                 self._handle_new_leader(self._cell, station)
-            self._leader, self._scheduler = station, None
+            self._leader, self._leader_reach, self._scheduler = station, reach, None
             self._leader_deadline = self._environment.now + LEADER_TIMEOUT_S
 
     def record_report(self, report: LinkReport) -> None:
@@ -114,9 +129,10 @@ class SchedulerHost:
             self._silences.filter_report(report)
 
     def _get_leader(self, delay_s: float) -> int:
-        """Return this station once the leader's heartbeat is overdue by delay_s."""
+        """Return this station once the leader's heartbeat is overdue by delay_s, or it reaches fewer."""
         is_heard = self._environment.now < self._leader_deadline + delay_s
-        return self._leader if is_heard else self._environment.node_id
+        is_best = not self._stations.reach.exceeds(self._leader_reach)
+        return self._leader if is_heard and is_best else self._environment.node_id
 
     def _record_links(self, report: LinkReport) -> None:
         if self._scheduler:
@@ -180,10 +196,11 @@ class SchedulerHost:
             self._send_placements(scheduler, station, message)
 
     def _send_placements(self, scheduler: BandScheduler, station: int, message: Placements) -> None:
-        silent, stream_count = scheduler.view.get_silent(), scheduler.count_streams()
-        self._network.send(
-            station, replace(message, cell=self._cell, stream_count=stream_count, silent_satellites=silent)
-        )
+        """A station that this one does not hear gets nothing, and so finds another scheduler."""
+        if self._stations.is_reachable(station):
+            silent, stream_count = scheduler.view.get_silent(), scheduler.count_streams()
+            message = replace(message, stream_count=stream_count, silent_satellites=silent)
+            self._network.send(station, replace(message, cell=self._cell, reach=self._stations.reach))
 
     def _request_schedule(self, is_urgent: bool = False) -> None:
         """is_urgent is for a change of links, which tokens may wait for."""
@@ -215,12 +232,16 @@ class SchedulerHost:
             # Its state is soft and may now be inconsistent. The station's connections do not depend on it.
             _logger.exception("a pass of the scheduler failed, and the next heartbeat starts a new scheduler")
             self._scheduler = None
+            self._quarantine.record_failure()
         self._pass = None
 
     def _create_pass(self, scheduler: BandScheduler, now: float) -> Iterator[None]:
         for station in list(self._reporting_stations):
             del self._reporting_stations[station]
-            scheduler.record_requirements(station, self._decoders[station].take_requirements(), now)
+            requirements = self._quarantine.filter_streams(
+                station, self._decoders[station].take_requirements()
+            )
+            scheduler.record_requirements(station, requirements, now)
             yield
         scheduler.record_drains(self._directory.drained_nodes | self._directory.fleet.joining)
         review_s = REVIEW_INTERVAL_S / len(scheduler.view.bands)
@@ -237,3 +258,6 @@ class SchedulerHost:
             if is_new or message.lost_satellites != previous_losses:
                 self._sent_placements[station] = message
                 self._send_placements(scheduler, station, message)
+        if self._quarantine.record_success():
+            for station in self._decoders:
+                self._queue_requirements(station)
