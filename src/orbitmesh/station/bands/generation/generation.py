@@ -242,6 +242,9 @@ class BandGeneration(GenerationBase):
         if self.has_output and not may_restart and self.needs_recovery(0.0):
             self._stalls.restart_progress_timeout(now)  # Its connections have their own deadline.
             self.routes.request_tokens(len(self.token_ids), MEMBER_TIMEOUT_S + host_delay_s)
+        if self._placement.is_postponed and self.phase is Phase.PREFILLING:
+            self._stalls.restart_progress_timeout(now)  # It would lose its turn.
+            self._stalls.expect_progress(now)
         if self._fail_if_prefill_stalled(now):
             return
         self._replicas.check_replies(is_decoding, may_restart)
@@ -379,13 +382,22 @@ class BandGeneration(GenerationBase):
             self._fail_over(replica)
         self._enter_phase(Phase.PREFILLING if self._replicas.count_missing_rows() else Phase.COPYING)
 
+    def _fail_over_to_intact_replica(self) -> None:
+        replica = self._replicas.remote.get_complete_lane()
+        if replica and self._is_intact(replica) and self._replicas.switch_to_replica():
+            self._fail_over(replica)
+            self._enter_phase(Phase.COPYING)
+
+    def _is_intact(self, lane: Lane) -> bool:
+        return self._is_in_plan(lane) and self._services.lost_satellites.isdisjoint(chain(*lane.groups))
+
     def _fail_over(self, replica: Lane) -> None:
         """Decode on the replica without a slot. If it has lost a member, it is only the source."""
         assert self._placement is not None
         self._services.count_event("replica_failover_total", 1)
         self.record_event("failover", f"to the replica in {self._describe_lane(replica)}")
         self.routes.end_passes()
-        if self._is_in_plan(replica) and self._services.lost_satellites.isdisjoint(chain(*replica.groups)):
+        if self._is_intact(replica):
             # As on a detour, the forecast does not hold on boards that may be shared.
             count = self._placement.failover_count + 1
             self._placement = Placement(
@@ -410,6 +422,8 @@ class BandGeneration(GenerationBase):
             and self._replicas.drop_unobtainable_rows(placement)
         ):
             self._restart_prefill()
+        if self.phase is Phase.COPYING and self._has_decoded and self._replicas.awaits_long_copy(placement):
+            self._fail_over_to_intact_replica()
         placement = self._placement or placement  # A failover replaces it.
         self._cancel_misplaced_pass(placement.lane)
         final_source = self._prefill.get_final_source()

@@ -121,6 +121,17 @@ class LaneHolders:
                 row_count = max([0, *(counts.get(key, 0) for key in keys if key not in lost)])
         return row_count
 
+    def count_member_rows(self, placement: Placement, source: RowSource) -> int:
+        """Return the fewest rows of a member. One that has not replied is taken to have those of source."""
+        counts = []
+        for members, layers in zip(placement.lane.groups, self._layers, strict=True):
+            for member in members:
+                if (holder := self.run.holders.get(member)) and holder.has_run:
+                    counts.append(holder.total_row_count // len(layers))
+                else:
+                    counts.append(source.row_count * (member in source.holders[layers[0]]))
+        return min(counts)
+
     def find_refused_layers(self, placement: Placement, row_count: int) -> set[int]:
         """Return the layers that a member's source lacked in a copy of at least row_count rows."""
         members = (self.run.holders.get(key) for group in placement.lane.groups for key in group)

@@ -57,11 +57,12 @@ class RemoteReplica:
         """Replace the replica by one on lane. get_source returns the holders of the decoding stream."""
         if lane == self.lane:
             return
-        if lane and self._services.window.get_load() > MAX_REPLICA_LATENESS_S / MAX_LATENESS_S:
-            return
         self.close_run()
         self.lane = lane
-        if lane:
+        if lane and self._services.window.get_load() > MAX_REPLICA_LATENESS_S / MAX_LATENESS_S:
+            self.state = ReplicaState.FAILED  # The scheduler then gives its turn to another stream.
+            self._owner.report_change()
+        elif lane:
             self._start_copy(lane, get_source())
 
     @property

@@ -119,6 +119,13 @@ class KvReplicaSet:
     def have_members_run(self, lane: Lane) -> bool:
         return self._lane.has_run_on(chain(*lane.groups))
 
+    def awaits_long_copy(self, placement: Placement) -> bool:
+        """Return whether a member lacks so many of source's rows that a failover would be quicker."""
+        if self._source is None:
+            return False
+        missing_count = self.row_count - self._lane.count_member_rows(placement, self._source)
+        return not is_copy_hidden(self._services.context, self._services.directory.lanes[0], missing_count)
+
     def is_recovering_from_loss(self) -> bool:
         """Return whether the scheduler reports the rows of a ring as lost, or a failover has just begun."""
         if self._source is None:
@@ -156,14 +163,16 @@ class KvReplicaSet:
         """Make a complete replica the source of a new run, and return it, unless it is lost too.
 
         Its rows do not yield the prompt's log probabilities, so a generation without those needs a prefill.
+        The present source remains a fallback, because the replica may lag or have restarted.
         """
         lane, lost = self.remote.get_complete_lane(), self._services.lost_satellites
         if lane is None or self._has_lost_ring(lane.groups) or not self._owner.prompt_logprobs.is_complete:
             return None
+        previous = self._source if self._source and self._source.row_count else None
         self.reopen_run(was_decoding=False)
         self._replica_deadline = self._services.environment.now + REPLICA_TIMEOUT_S
         self._lost_source, self._failed_source = self._failed_source, None
-        self._source = self.remote.take_source().exclude_holders(lost)
+        self._source = _add_holders(self.remote.take_source(), previous).exclude_holders(lost)
         return lane
 
     def close_run(self, route: Route | None) -> None:
@@ -274,13 +283,7 @@ class KvReplicaSet:
     def merge_sources(self, failed_satellites: Collection[int]) -> None:
         """Add the lane's holders to source, and remove failed_satellites. A new prefill starts from that."""
         copied = self.get_lane_source()
-        source = self._source or copied
-        holders = {}
-        for layer, satellites in source.holders.items():
-            others = copied.holders[layer] if source.stream_id == self._owner.stream_id else ()
-            holders[layer] = tuple(dict.fromkeys(satellites + others))
-        merged = RowSource(source.stream_id, source.row_count, holders)
-        self._set_source(merged.exclude_holders(failed_satellites))
+        self._set_source(_add_holders(self._source or copied, copied).exclude_holders(failed_satellites))
 
     def drop_unobtainable_rows(self, placement: Placement) -> bool:
         """Shorten source to the rows that the lane can get, and return whether the rest needs a prefill."""
@@ -299,6 +302,8 @@ class KvReplicaSet:
         self._lane.replay_count, self._lost_source = 0, None
         if source.stream_id != self._owner.stream_id:
             self.truncate_source(row_count)
+        else:
+            self.find_cached_rows()
         return True
 
     def recover_failed_source(self, placement: Placement) -> bool:
@@ -359,8 +364,11 @@ class KvReplicaSet:
         return location
 
     def _is_usable(self, location: StreamLocation) -> bool:
-        is_lost = self._has_lost_ring(self._locate_prefix(location).holders)
-        return not is_lost and location.stream_id not in self._failed_stream_ids
+        """A band that has switched its model has dropped its rows."""
+        location = self._locate_prefix(location)
+        has_model = self._services.directory.lanes[location.lane].model == self._owner.request.model
+        is_lost = self._has_lost_ring(location.holders)
+        return has_model and not is_lost and location.stream_id not in self._failed_stream_ids
 
     def _offer_match(self, match: PrefixMatch | None) -> None:
         match = match._replace(location=self._locate_prefix(match.location)) if match else None
@@ -396,3 +404,12 @@ class KvReplicaSet:
         if self._failed_source:
             self._failed_source = None
             self._lane.restart_copies()
+
+
+def _add_holders(source: RowSource, other: RowSource | None) -> RowSource:
+    """Return source with the holders of other after its own, if both have the same stream's rows."""
+    others = other.holders if other and other.stream_id == source.stream_id else {}
+    holders = {
+        layer: tuple(dict.fromkeys(keys + others.get(layer, ()))) for layer, keys in source.holders.items()
+    }
+    return RowSource(source.stream_id, source.row_count, holders)

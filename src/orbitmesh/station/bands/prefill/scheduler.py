@@ -109,7 +109,7 @@ class PrefillScheduler:
             self._update_stream(prompt, prompt.choose_workers(), now)
 
     def _update_prompts(self, streams: list[ScheduledStream], now: float) -> None:
-        """A partition makes many streams lose their rows at once, so those get workers in turn."""
+        """A partition makes many streams lose their rows at once, so those get workers oldest first."""
         prompts, waiting = {}, []
         for stream in streams:
             requirements = stream.requirements
@@ -124,14 +124,27 @@ class PrefillScheduler:
                 stream.update_placement(self._cell.view)
             if requirements.prefill_count:
                 waiting.append(stream)
+            else:
+                self._set_postponed_time(stream, None)
         limit = RecoveryLimit((stream.requirements for stream in prompts), len(streams))
-        for stream in sorted(waiting, key=lambda item: item.requirements.prefill_count):
+        times = {item: now if (time := item.prefill.postponed_time) is None else time for item in waiting}
+        # A stream that only restarts its job keeps its turn.
+        waiting.sort(
+            key=lambda item: (item not in self._prompts, times[item], item.requirements.prefill_count)
+        )
+        for stream in waiting:
             if limit.may_start(stream.requirements):
                 limit.record_start(stream.requirements)
                 stream.prefill.job_number = stream.requirements.job_number
                 prompts[stream] = self._create_prompt(stream, now)
+            self._set_postponed_time(stream, None if stream in prompts else times[stream])
         self._prompts = prompts
         self._postponed = [stream.requirements for stream in waiting if stream not in prompts]
+
+    def _set_postponed_time(self, stream: ScheduledStream, time: float | None) -> None:
+        if time != stream.prefill.postponed_time:
+            stream.prefill.postponed_time = time
+            stream.update_placement(self._cell.view)
 
     def _create_prompt(self, stream: ScheduledStream, now: float) -> Prompt:
         length, count = stream.requirements.context_length, stream.requirements.prefill_count

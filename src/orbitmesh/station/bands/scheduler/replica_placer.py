@@ -65,6 +65,8 @@ class ReplicaPlacer:
         link_share = context.costs.get_transmission_time(write_bytes) / self._token_time_s
         self._is_enabled = context.scenario.service.kv_replica and link_share <= MAX_WRITE_LINK_SHARE
         self._review_time = -math.inf
+        self._wait_times: dict[ScheduledStream, float] = {}
+        """When each stream that waits for a replica began to. The oldest goes first, so that none starves."""
         self._hosts = np.array(context.host_indexes or [0] * cell.view.satellite_count)[members]
         """[band, ring, column]"""
         offsets = abs(np.arange(len(members))[:, None] - np.arange(len(members)))
@@ -98,7 +100,8 @@ class ReplicaPlacer:
                 and all(is_usable[key] for key in chain(*lane.message.groups))
             ):
                 candidates.append((stream, lane))
-        candidates.sort(key=lambda item: (item[0].replica is not None, item[0].requirements.context_length))
+        self._wait_times = {stream: self._wait_times.get(stream, now) for stream, _ in candidates}
+        candidates.sort(key=lambda item: (item[0].replica is not None, self._wait_times[item[0]]))
         for stream, lane in candidates[: max(quota, 0)]:
             if replica := self._find_replica(stream, lane, occupancy):
                 self._set_replica(stream, replica, occupancy)

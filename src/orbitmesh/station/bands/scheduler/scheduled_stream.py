@@ -27,6 +27,8 @@ class PrefillAssignment:
     job_number: int = 0
     end_time: float = math.inf
     """As last predicted."""
+    postponed_time: float | None = None
+    """Since when its rebuild has waited for the recovery limit."""
 
 
 @dataclass(eq=False)
@@ -88,6 +90,7 @@ class ScheduledStream:
                 replica=self.replica,
                 failover_count=self.failover_count,
                 is_failover=self.lane.is_failover,
+                is_postponed=self.prefill.postponed_time is not None,
             )
             if placement != self.placement:
                 self.placement, self.is_confirmed = placement, False
