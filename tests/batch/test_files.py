@@ -164,3 +164,35 @@ def test_one_key_cannot_take_all_unfinished_batches(stations, client, monkeypatc
     with pytest.raises(openai.RateLimitError):
         submit_batch(first, encode_lines(1))
     assert submit_batch(second, encode_lines(1)).status == "in_progress"
+
+
+@pytest.mark.parametrize(
+    ("fields", "retention_s"),
+    [
+        ({"expires_after.anchor": "created_at", "expires_after.seconds": "4000"}, 4000),
+        ({"expires_after": '{"anchor": "created_at", "seconds": 4000}'}, 4000),
+        ({"expires_after": "null"}, limits.MAX_RETENTION_S),
+        ({"expires_after": "4000"}, None),
+        ({"expires_after": "[object Object]"}, None),
+        ({"expires_after[days]": "1"}, None),
+        ({"expiresAfter": "4000"}, None),
+        ({"expires_after[seconds]": "4000", "expires_after.seconds": "5000"}, None),
+    ],
+)
+def test_requested_retention_is_applied_or_refused(stations, fields, retention_s):
+    response = stations[0].client.post("/v1/files", files={"file": b"{}"}, data={"purpose": "batch"} | fields)
+    if retention_s is None:
+        assert (response.status_code, response.json()["error"]["param"]) == (400, "expires_after")
+    else:
+        assert response.json()["expires_at"] - response.json()["created_at"] == retention_s
+
+
+def test_results_are_listed_by_the_time_of_their_publication(stations, client):
+    for station in stations:
+        station.unavailable_reason = "the test disabled the station"
+    batch = submit_batch(client, encode_lines(1))
+    upload_id = upload_file(client, b"{}").id
+    stations[0].unavailable_reason = None
+    file_ids = [wait_for_end(client, batch.id).output_file_id, upload_id, batch.input_file_id]
+    assert [file.id for file in client.files.list(order="asc", after=upload_id)] == file_ids[:1]
+    assert [client.files.delete(file.id).id for file in client.files.list(limit=1)] == file_ids

@@ -4,7 +4,7 @@ import openai
 import pytest
 
 from orbitmesh.api.batch import limits, run
-from orbitmesh.api.batch.records import CONTENT_PREFIX, PAGE_BYTES, PREFIX, BatchRecord
+from orbitmesh.api.batch.records import CONTENT_PREFIX, FILE_ID_LENGTH, PAGE_BYTES, PREFIX, BatchRecord
 from orbitmesh.protocol.checksums import add_checksum
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.station.admission.preemption import TIER_ERROR
@@ -49,7 +49,7 @@ def read_keys(stations, prefix):
 
 def advance_clocks(stations, offset_s):
     for station in stations:
-        station.clocks.list_wall_times = lambda station=station: [station.wall_time + offset_s]
+        station.clocks.list_recent_times = lambda _, station=station: [station.wall_time + offset_s]
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -139,11 +139,12 @@ def test_stopped_batch_keeps_its_results_and_names_the_other_lines(stations, cli
 
 
 def test_results_that_fill_the_storage_fail_the_batch(stations, client, monkeypatch):
-    monkeypatch.setattr(limits, "MAX_STORED_BYTES", 20_000)
-    monkeypatch.setattr(run, "QUOTA_CHECK_BYTES", 1000)
+    monkeypatch.setattr(limits, "MAX_STORED_BYTES", 140_000)
     for station in stations:
         station.max_running_count = 2
-    batch = wait_for_end(client, submit_batch(client, encode_lines(LINE_COUNT, BODY)).id)
+    batch = wait_for_end(
+        client, submit_batch(client, encode_lines(LINE_COUNT, BODY | {"return_trace": True})).id
+    )
     assert (batch.status, batch.errors.data[0].code) == ("failed", "storage_limit_exceeded")
     assert 0 < batch.request_counts.completed < LINE_COUNT
     assert list_custom_ids(client, batch) == list(range(LINE_COUNT))
@@ -164,8 +165,10 @@ def test_everything_is_deleted_after_its_retention(stations, client):
     expiry = {"anchor": "created_at", "seconds": 7200}
     batch = wait_for_end(client, submit_batch(client, encode_lines(2), output_expires_after=expiry).id)
     assert all(int(key.split("/")[1]) < batch.expires_at for key in read_keys(stations, "retention/"))
+    content_prefix = CONTENT_PREFIX + batch.output_file_id[:FILE_ID_LENGTH]
+    assert read_keys(stations, content_prefix)
     advance_clocks(stations, 7200)
-    wait_until(lambda: not read_keys(stations, CONTENT_PREFIX + batch.output_file_id))
+    wait_until(lambda: not read_keys(stations, content_prefix))
     assert [file.id for file in client.files.list()] == [batch.input_file_id]
     assert client.batches.retrieve(batch.id) == batch
     advance_clocks(stations, limits.MAX_RETENTION_S)

@@ -103,6 +103,7 @@ class FakeStation:
         )
         self.tokenizer = self.checkpoint.tokenizer
         self.streams = self.environment = self
+        self.store_refusal = None
         self.models = FirstModelOnly(self.checkpoint.config.name)
 
     def track_request(self):

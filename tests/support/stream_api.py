@@ -25,7 +25,7 @@ class HttpStation(FakeStation):
         self.context = fake_station.FakeStation(checkpoint).context
         self.tokenizer = checkpoint.tokenizer
         self.environment = self
-        self.clocks = SimpleNamespace(list_wall_times=lambda: [self.wall_time])
+        self.clocks = SimpleNamespace(list_recent_times=lambda _: [self.wall_time])
         self.unavailable_reason = None
         self.client = self.loop = None
         self.max_running_count = None

@@ -57,7 +57,7 @@ class ModelService(Protocol):
 
 
 class ClockService(Protocol):
-    def list_wall_times(self) -> list[float]: ...
+    def list_recent_times(self, max_age_s: float) -> list[float]: ...
 
 
 class StationInterface(Protocol):

@@ -85,6 +85,15 @@ class WallClocks:
             *(min(start + self._retention_s, *readings) for start in self._downtimes),
         ]
 
+    def list_recent_times(self, max_age_s: float) -> list[float]:
+        """Return the readings, and the time by each offset that was seen in the last max_age_s.
+
+        This is for an absolute deadline, which neither a downtime nor service.retention_s may postpone.
+        """
+        now_s = self._get_monotonic_time()
+        recent_offsets = (offset_s for offset_s, time in self._offsets.items() if time > now_s - max_age_s)
+        return [*self._list_readings(), *(now_s + offset_s for offset_s in recent_offsets)]
+
     def _list_readings(self) -> list[float]:
         oldest_time = self._environment.now - READING_LIFETIME_S
         readings = [wall_time for time, wall_time in self._readings.values() if time > oldest_time]

@@ -27,7 +27,7 @@ class ContentResponse(Response):
         file = self._file
         headers = {"Content-Length": str(file.byte_count), "X-Content-Type-Options": "nosniff"}
         with self._buffers.reserve_amount(file.scope, min(file.byte_count, PIPELINE_DEPTH * PAGE_BYTES)):
-            async with aclosing(self._files.iterate_content(file)) as pages:
+            async with aclosing(self._files.content.iterate_content(file)) as pages:
                 body = _prepend_page(await anext(pages), pages)
                 await StreamingResponse(body, media_type=FILE_CONTENT_TYPE, headers=headers)(
                     scope, receive, send

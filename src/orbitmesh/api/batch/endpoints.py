@@ -11,7 +11,7 @@ from orbitmesh.api.batch.batches import BatchBody, BatchStore
 from orbitmesh.api.batch.downloads import ContentResponse
 from orbitmesh.api.batch.files import FileStore
 from orbitmesh.api.batch.line_generator import LineGenerator
-from orbitmesh.api.batch.objects import format_batch, format_file, format_list
+from orbitmesh.api.batch.objects import format_batch, format_file, format_list, iterate_file_page
 from orbitmesh.api.batch.record_store import RecordStore
 from orbitmesh.api.batch.records import FileRecord, Lease, create_id
 from orbitmesh.api.batch.run import BatchServices
@@ -38,7 +38,9 @@ class BatchEndpoints:
         self._batches = BatchStore(self._store, self._files)
         generator = LineGenerator(context, station.streams, endpoints.parse_generation)
         self.runner = BatchRunner(
-            BatchServices(context, self._store, self._files, self._batches, generator, self._can_run)
+            BatchServices(
+                context, self._store, self._files, self._batches, generator, self._can_run, self._is_permitted
+            )
         )
 
     def add_routes(self, app: FastAPI) -> None:
@@ -81,11 +83,7 @@ class BatchEndpoints:
     ) -> Response:
         scope = authenticate_request(request)
         files = [file for file in await self._files.list_files(scope) if purpose in ("", file.purpose)]
-        if order == "desc":
-            files = [file for file in files if file.id > after]
-        else:
-            files = [file for file in reversed(files) if not after or file.id < after]
-        return await self._create_list_response(scope, map(format_file, files), limit)
+        return await self._create_list_response(scope, iterate_file_page(files, order, after), limit)
 
     async def get_file(self, request: Request, file_id: str) -> Response:
         return JSONResponse(format_file(await self._files.get_file(authenticate_request(request), file_id)))
@@ -138,6 +136,9 @@ class BatchEndpoints:
     def _can_run(self, lease: Lease) -> bool:
         """A stopped batch needs only the store."""
         return lease.is_stopped or (
-            self._station.accounts.find_account(lease.scope) is not None
+            self._is_permitted(lease)
             and self._context.enter_node(self._station.find_unavailable_reason) is None
         )
+
+    def _is_permitted(self, lease: Lease) -> bool:
+        return lease.is_stopped or self._station.accounts.find_account(lease.scope) is not None

@@ -7,7 +7,11 @@ MAX_NAME_LENGTH = 512
 """Of a filename and of a custom_id."""
 
 MAX_STORED_BYTES = 2 * 2**30
-"""The content of all files, which is a quarter of etcd's default quota. One API key gets at most half."""
+"""The content of all files. One API key gets at most half."""
+MAX_QUOTA_SHARE = 0.25
+"""Of the store's quota. It replaces MAX_STORED_BYTES if that is more."""
+RESERVED_BYTES_PER_LINE = 1024
+"""A line without a result counts with this size, so that a batch can always stop with an error for each."""
 MAX_FILE_COUNT = 8192
 """One API key gets at most half."""
 MAX_UNFINISHED_BATCH_COUNT = 128

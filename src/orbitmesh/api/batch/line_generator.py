@@ -1,10 +1,11 @@
 """Generates the reply to one line of a batch, as durable streams at the flex tier."""
 
 import asyncio
+import dataclasses
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
-from contextlib import ExitStack
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from orbitmesh.api import limits
 from orbitmesh.api.batch.lines import ENDPOINT_BY_URL, InputLine, LineResult, create_failure, create_success
 from orbitmesh.api.batch.records import BatchRecord
 from orbitmesh.api.errors import ApiError
+from orbitmesh.api.http.fair_sharing import FairPool
 from orbitmesh.api.http.responses import ResponseContext
 from orbitmesh.api.openai.choices import ChoicesResponse
 from orbitmesh.api.openai.formatting import Endpoint
@@ -26,6 +28,28 @@ MAX_WAITING_COUNT = 8
 RETRY_DELAY_S = 1.0
 
 ParseGeneration = Callable[[Endpoint, bytes, Origin, float], Awaitable[tuple[Generation, object]]]
+
+
+class _LineBuffers(FairPool):
+    """Passes a line's reservations on, unless they exceed what an API key gets even at an idle station."""
+
+    def __init__(self, buffers: FairPool) -> None:
+        super().__init__(limits.MAX_BUFFERED_BYTES, "buffered bytes")
+        self._buffers = buffers
+
+    @contextmanager
+    def reserve_amount(self, client: str, amount: int) -> Iterator[None]:
+        with ExitStack() as reservations:
+            try:
+                reservations.enter_context(super().reserve_amount(client, amount))
+            except ApiError:
+                message = (
+                    f"The result exceeds the limit of {limits.MAX_BUFFERED_BYTES // 2} bytes; "
+                    "lower n or max_tokens, or omit return_trace."
+                )
+                raise ApiError("body_too_large", message) from None
+            reservations.enter_context(self._buffers.reserve_amount(client, amount))
+            yield
 
 
 class LineGenerator:
@@ -46,6 +70,7 @@ class LineGenerator:
         """
         slots, streams = self._waiting_slots[batch.scope], dict[str, StreamRequest]()
         generation = None
+        context = dataclasses.replace(self._context, buffers=_LineBuffers(self._context.buffers))
         while True:
             with ExitStack() as slot:
                 await slots.acquire()
@@ -53,9 +78,7 @@ class LineGenerator:
                 is_submitted.set()
                 try:
                     generation = generation or await self._parse_line(batch, line)
-                    choices = ChoicesResponse(
-                        self._context, batch.scope, self._streams, generation, slot.close
-                    )
+                    choices = ChoicesResponse(context, batch.scope, self._streams, generation, slot.close)
                     try:
                         body = await choices.read_body()
                     finally:

@@ -1,9 +1,11 @@
 """The JSON objects of the Files and Batch API."""
 
-from typing import Any
+from collections.abc import Iterator
+from typing import Any, Literal
 
-from orbitmesh.api.batch.records import BatchRecord, FileRecord
+from orbitmesh.api.batch.records import BatchRecord, FileRecord, decode_file_time
 from orbitmesh.api.batch.run import STOP_ERRORS
+from orbitmesh.api.errors import ApiError
 
 
 def format_list(objects: list[dict[str, Any]], limit: int) -> dict[str, Any]:
@@ -13,13 +15,31 @@ def format_list(objects: list[dict[str, Any]], limit: int) -> dict[str, Any]:
     return {"object": "list", "data": page, "first_id": first_id, "last_id": last_id, "has_more": has_more}
 
 
+def iterate_file_page(
+    files: list[FileRecord], order: Literal["asc", "desc"], after_id: str
+) -> Iterator[dict[str, Any]]:
+    """Yield the files that follow after_id in the order of created_at, also if that file was deleted."""
+    sort_keys = {
+        file.public_id: (file.created_at, decode_file_time(file.public_id) or 0.0, file.public_id)
+        for file in files
+    }
+    if after_id and after_id not in sort_keys:
+        if (wall_time := decode_file_time(after_id)) is None:
+            raise ApiError("invalid_value", f"after is {after_id!r}; use the id of a listed file.", "after")
+        sort_keys[after_id] = (int(wall_time), wall_time, after_id)
+    ids = sorted(sort_keys, key=sort_keys.__getitem__, reverse=order == "desc")
+    files_by_id = {file.public_id: file for file in files}
+    for file_id in ids[ids.index(after_id) + 1 if after_id else 0 :]:
+        yield format_file(files_by_id[file_id])
+
+
 def format_file(file: FileRecord) -> dict[str, Any]:
     return {
-        "id": file.id,
+        "id": file.public_id,
         "object": "file",
         "bytes": file.byte_count,
         "created_at": file.created_at,
-        "expires_at": file.retained_until,
+        "expires_at": file.expires_at,
         "filename": file.filename,
         "purpose": file.purpose,
         "status": "processed",
@@ -33,7 +53,7 @@ def format_batch(batch: BatchRecord) -> dict[str, Any]:
         fields = {"code": error.code, "message": str(error), "param": None, "line": None}
         errors = {"object": "list", "data": [fields]}
     output_file_id, error_file_id = (
-        file.id if file.line_count and batch.finished_at is not None else None
+        file.public_id if file.line_count and batch.finished_at is not None else None
         for file in (batch.output_file, batch.error_file)
     )
     return {

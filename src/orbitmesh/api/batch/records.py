@@ -5,28 +5,64 @@ batch/v1/content/ID/PAGE/OFFSET     the file's bytes from OFFSET, where PAGE is 
 batch/v1/batches/SCOPE/ID           BatchRecord
 batch/v1/leases/SCOPE/ID            the Lease of an unfinished batch
 batch/v1/requests/DIGEST            the id of the record that a POST has created, by its Idempotency-Key
+batch-ledger/v1                     Ledger
 
 A later object has a lower id, so the order of the keys is newest first.
 """
 
+import re
 import secrets
 from typing import ClassVar, Literal
 
 import msgspec
 
+from orbitmesh.api.batch import limits
 from orbitmesh.station.streams.records import encode_struct
 
 PREFIX = "batch/v1/"
 CONTENT_PREFIX = PREFIX + "content/"
 REQUEST_PREFIX = PREFIX + "requests/"
 ID_PATTERN = r"[\w-]{1,64}"
+LEDGER_KEY = "batch-ledger/v1"
 PAGE_BYTES = 128 * 1024
+PIECE_BYTES = 10 * PAGE_BYTES
+"""One transaction deletes the pages whose numbers differ only in the last digit."""
+FILE_ID_LENGTH = len("file-") + 32
 
 StopReason = Literal["cancelled", "expired", "storage_limit_exceeded", "file_damaged"]
+Resource = Literal["bytes of files", "files", "unfinished batches"]
+Amounts = dict[tuple[str, Resource], int]
+"""By scope and resource."""
+
+
+def encode_time(wall_time: float) -> str:
+    return f"{2**64 - 1 - int(wall_time * 1e6):016x}"
 
 
 def create_id(prefix: str, wall_time: float) -> str:
-    return f"{prefix}{2**64 - 1 - int(wall_time * 1e6):016x}{secrets.token_hex(8)}"
+    return f"{prefix}{encode_time(wall_time)}{secrets.token_hex(8)}"
+
+
+def decode_file_time(public_id: str) -> float | None:
+    """Return the time in a FileRecord.public_id, or None for another text."""
+    match = re.fullmatch("file-(?:[0-9a-f]{32}-([0-9a-f]{16})|([0-9a-f]{16})[0-9a-f]{16})", public_id)
+    return (2**64 - 1 - int(match[1] or match[2], 16)) / 1e6 if match else None
+
+
+def get_content_prefix(file_id: str) -> str:
+    return f"{CONTENT_PREFIX}{file_id}/"
+
+
+def get_piece_prefix(content_prefix: str, piece_index: int) -> str:
+    return f"{content_prefix}{piece_index:05d}"
+
+
+class Ledger(msgspec.Struct, frozen=True):
+    """Each transaction that adds to what an API key holds is conditional on the ledger, and replaces it."""
+
+    id: str
+    totals: Amounts
+    """All additions since id was drawn. No deletion lowers them."""
 
 
 class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -73,12 +109,38 @@ class FileRecord(ClientRecord, frozen=True, kw_only=True):
     """The lines that are not blank."""
     last_batch_id: str = ""
     """Changes when a batch of this input file is created, so that a concurrent deletion fails."""
+    reserved_bytes: int = 0
+    """The size up to which an unpublished result file has been charged."""
+    nonce: bytes = b""
+    """Changes when a batch gets another run, so that earlier writers and concurrent deletions fail."""
+    id_suffix: str = ""
+    """The time of a result file's publication. A list continues after a deleted file by its id's time."""
+
+    @property
+    def public_id(self) -> str:
+        return self.id + self.id_suffix
+
+    @property
+    def is_upload(self) -> bool:
+        """Whether this is the record of an unfinished upload."""
+        return self.state == "writing" and self.purpose == "batch"
+
+    @property
+    def expires_at(self) -> int:
+        if self.state == "writing" and self.purpose == "batch_output":
+            return self.created_at + limits.COMPLETION_WINDOW_S + limits.MAX_RETENTION_S
+        return self.retained_until
+
+    @property
+    def charged_bytes(self) -> int:
+        return max(self.byte_count, self.reserved_bytes)
 
     def list_prefixes(self) -> tuple[str, ...]:
-        return (*super().list_prefixes(), f"{CONTENT_PREFIX}{self.id}/")
+        """Include only the first piece of the content."""
+        return (*super().list_prefixes(), get_piece_prefix(get_content_prefix(self.id), 0))
 
     def get_page_prefix(self, offset: int) -> str:
-        return f"{CONTENT_PREFIX}{self.id}/{offset // PAGE_BYTES:06d}/"
+        return f"{get_content_prefix(self.id)}{offset // PAGE_BYTES:06d}/"
 
     def get_chunk_key(self, offset: int) -> str:
         return f"{self.get_page_prefix(offset)}{offset:012d}"
@@ -117,9 +179,20 @@ class BatchRecord(ClientRecord, frozen=True, kw_only=True):
     stopped_at: int | None = None
     finished_at: int | None = None
 
+    @property
+    def lease_key(self) -> str:
+        return f"{Lease.key_prefix}{self.scope}/{self.id}"
+
+    @property
+    def result_files(self) -> tuple[FileRecord, FileRecord]:
+        return self.output_file, self.error_file
+
 
 class Lease(Record, frozen=True, kw_only=True):
-    """Each write of an unfinished batch is conditional on its lease, and replaces it. id is the batch's."""
+    """Each write of an unfinished batch is conditional on its lease, and replaces it. id is the batch's.
+
+    An unfinished batch without one was stopped while the store was full.
+    """
 
     key_prefix = PREFIX + "leases/"
     file_ids: tuple[str, ...]

@@ -7,7 +7,10 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
-from orbitmesh.api.batch.records import Lease, create_lease, encode_entries
+from msgspec.structs import replace
+
+from orbitmesh.api.batch.record_store import STATION_CLIENT
+from orbitmesh.api.batch.records import BatchRecord, Lease, create_lease, encode_entries
 from orbitmesh.api.batch.run import BatchRun, BatchServices, LeaseLostError
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.openai.choices import cancel_tasks
@@ -30,6 +33,8 @@ class BatchRunner:
         """By batch id."""
         self._first_seen_times: dict[Lease, float] = {}
         self.is_poll_due = asyncio.Event()
+        self._is_sweep_due = asyncio.Event()
+        self._was_store_full: bool | None = None
 
     async def run_batches(self) -> None:
         """Run until canceled."""
@@ -48,10 +53,12 @@ class BatchRunner:
         leases = [lease async for lease in self._services.store.iterate_records(Lease)]
         now = time.monotonic()
         self._first_seen_times = {lease: self._first_seen_times.get(lease, now) for lease in leases}
+        if self._services.store.is_full != self._was_store_full:
+            self._was_store_full = self._services.store.is_full
+            self._is_sweep_due.set()
         # A run whose lease is gone has just finished, or notices at its next write.
-        await cancel_tasks(
-            [self._runs[each.id] for each in leases if each.id in self._runs and each.owner != self._id]
-        )
+        revoked = (each for each in leases if each.owner != self._id or not self._services.is_permitted(each))
+        await cancel_tasks([self._runs[each.id] for each in revoked if each.id in self._runs])
         self._runs = {batch_id: task for batch_id, task in self._runs.items() if not task.done()}
         for lease in leases:
             is_free = lease.owner in ("", self._id) or now - self._first_seen_times[lease] >= LEASE_TIMEOUT_S
@@ -62,18 +69,29 @@ class BatchRunner:
                     await self._take_lease(lease)
 
     async def _take_lease(self, previous: Lease) -> None:
-        batch = await self._services.batches.get_batch(previous.scope, previous.id)
+        store = self._services.store
+        if (
+            store.is_full
+            or (batch := await store.read_record(BatchRecord, previous.scope, previous.id)) is None
+        ):
+            return
         lease = create_lease(batch, self._id)
-        transaction = Transaction(conditions=previous.get_conditions(), writes=encode_entries(lease))
-        if (await self._services.store.execute(transaction)).succeeded:
+        output_file, error_file = (replace(file, nonce=lease.nonce) for file in batch.result_files)
+        batch = replace(batch, output_file=output_file, error_file=error_file)
+        writes = encode_entries(lease, *batch.result_files)
+        transaction = Transaction(conditions=previous.get_conditions(), writes=writes)
+        if (await store.execute(transaction, STATION_CLIENT)).succeeded:
             self._runs[batch.id] = asyncio.create_task(_finish_run(BatchRun(self._services, batch, lease)))
 
     async def _sweep_periodically(self) -> None:
         while True:
-            await asyncio.sleep(SWEEP_INTERVAL_S * random.uniform(0.5, 1.0))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._is_sweep_due.wait(), SWEEP_INTERVAL_S * random.uniform(0.5, 1.0))
+            self._is_sweep_due.clear()
             with _contain_exceptions():
+                await self._services.batches.sweep_batches()
                 await self._services.files.delete_expired_files()
-                await self._services.batches.delete_expired_batches()
+                await self._services.files.content.delete_orphaned_content()
 
 
 async def _finish_run(run: BatchRun) -> None:

@@ -2,8 +2,10 @@
 
 import codecs
 import hashlib
+import re
 from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 
 import msgspec
 from fastapi import Request
@@ -12,7 +14,6 @@ from starlette.formparsers import MultiPartException, MultiPartParser
 
 from orbitmesh.api.batch import limits
 from orbitmesh.api.batch.batches import ExpiresAfter
-from orbitmesh.api.batch.files import iterate_pages
 from orbitmesh.api.batch.lines import LineSplitter
 from orbitmesh.api.batch.records import PAGE_BYTES
 from orbitmesh.api.errors import ApiError
@@ -45,7 +46,8 @@ class Upload:
         """Return the number of requests, and a digest of the upload."""
         splitter, line_count = LineSplitter(), 0
         digest = hashlib.sha256(msgspec.msgpack.encode((self.filename, self.retention_s)))
-        for index, data in enumerate(iterate_pages(self.content)):
+        self.content.seek(0)
+        for index, data in enumerate(iter(partial(self.content.read, PAGE_BYTES), b"")):
             if index == 0 and data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
                 raise ApiError("invalid_value", "file is encoded in UTF-16; save it as UTF-8.", "file")
             digest.update(data)
@@ -93,11 +95,19 @@ async def _iterate_form(request: Request) -> AsyncGenerator[bytes, None]:
 
 
 def _parse_retention(form: FormData) -> int:
-    names = {name: f"expires_after[{name}]" for name in ExpiresAfter.__struct_fields__}
-    fields = {name: form[key] for name, key in names.items() if key in form}
+    """Clients send expires_after[NAME], expires_after.NAME or JSON. No other spelling gets the default."""
+    pairs: list[tuple[str, object]] = []
     try:
+        for key, value in form.multi_items():
+            if key == "expires_after" and isinstance(value, str):
+                pairs += (msgspec.json.decode(value or "null", type=dict[str, object] | None) or {}).items()
+            elif re.match("expires.?after", key, re.IGNORECASE):
+                match = re.fullmatch(r"expires_after(?:\[(\w+)\]|\.(\w+))", key)
+                pairs.append((match[1] or match[2] if match else key, value))
+        if len(fields := dict(pairs)) < len(pairs):
+            raise msgspec.ValidationError("A field is repeated")
         return msgspec.convert(fields, ExpiresAfter, strict=False).seconds
-    except msgspec.ValidationError as error:
-        raise ApiError(
-            "invalid_value", str(error).replace("`$.", "`expires_after."), "expires_after"
-        ) from None
+    except (msgspec.DecodeError, RecursionError) as error:
+        reason = str(error).replace("`$.", "`expires_after.")
+        message = f"expires_after is invalid ({reason}); send one field named expires_after[seconds]."
+        raise ApiError("invalid_value", message, "expires_after") from None
