@@ -3,6 +3,7 @@
 import dataclasses
 
 import pytest
+from msgspec.structs import replace
 
 from orbitmesh.controller.record_store import RELOAD_INTERVAL_S
 from orbitmesh.protocol.lane_records import (
@@ -13,6 +14,8 @@ from orbitmesh.protocol.lane_records import (
     verify_values,
 )
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.common.disks import MemoryDisk
+from orbitmesh.satellite.weights.manifest import write_manifest
 from orbitmesh.store.lease import TAKEOVER_TIMEOUT_S
 from tests.support.control_cluster import SPARE, ControlCluster, replace_satellite
 
@@ -53,6 +56,27 @@ def test_other_deployment_uses_neither_stored_plans_nor_their_epochs(cluster):
     assert all(list(item.lanes.values()) == plans for item in cluster.get_directories())
     cluster.wait_until(lambda: cluster.is_lane_ready(plans[1]), 1)
     cluster.wait_until(lambda: all(map(cluster.is_lane_ready, plans)), 30)
+
+
+@pytest.mark.parametrize("change", [{"decode_mode": "band"}, {"expert_hosts": (((SPARE, 9999),) * 8,) * 4}])
+def test_satellite_ignores_the_plans_of_another_layout_or_constellation(cluster, change):
+    """No station can correct it meanwhile."""
+    stages = [replace(stage, missing_quarters=(0, 1)) for stage in cluster.initial_plan[0].stages]
+    plan = replace(cluster.initial_plan[0], epoch=9, stages=tuple(stages), **change)
+    cluster.inject("kill", cluster.nodes.stations, 3)
+    cluster.inject("kill", [8], 1)
+    write_manifest(cluster.disks[8], cluster.context.model_digest, [plan])
+    cluster.run_for(2)
+    assert cluster.get_inventory(8).get_status()["epochs"] == []
+    cluster.wait_until(lambda: cluster.is_lane_ready(cluster.initial_plan[0]), 30)
+    assert cluster.get_inventory(8).get_status()["migrated_bytes"] == 0
+
+
+def test_preload_replaces_a_disk_that_was_filled_over_links(cluster):
+    disk = MemoryDisk()
+    write_manifest(disk, cluster.context.model_digest, [cluster.initial_plan[1]])
+    cluster.deployment.preload_satellite(8, disk, keeps_rollout=True)
+    assert disk.list_files() == cluster.disks[8].list_files()
 
 
 def read_control_values(cluster):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any, Final
 
 from orbitmesh.model.checkpoint.blocks import BlockCatalog
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.protocol.context import NodeContext
@@ -133,7 +134,7 @@ class Inventory:
 
     def _load_disk(self) -> None:
         plans = read_manifest(self._environment.disk, self._context.model_digest)
-        if plans is None:
+        if plans is None or not all(map(self._fits_deployment, plans)):
             self._store.load_blocks(set(self._context.catalog.list_block_ids()))
             self._reporter.request_update()
             return
@@ -142,6 +143,12 @@ class Inventory:
             self._assignments[lane] = LaneAssignment(lane, UNKNOWN_REVISION, lane_plans)
         self._store.load_blocks(self._index_plans())
         self._update_missing_blocks()
+
+    def _fits_deployment(self, plan: LanePlan) -> bool:
+        """An old disk can have the plans of another layout or constellation, which this node cannot run."""
+        context = self._context
+        is_same_layout = (plan.decode_mode == "band") == (context.group_model is not None)
+        return is_same_layout and max(plan.named_satellites) in context.nodes.satellites
 
     def _handle_update(self, station: int, update: AssignmentUpdate) -> None:
         self._reporter.confirm_update()
@@ -230,7 +237,11 @@ def preload_disk(disk: Disk, satellite: int, plan: Plan, checkpoint: Checkpoint,
     """
     digest = get_preload_digest(plan, checkpoint)
     marker = disk.read_file(PRELOAD_FILE)
-    if marker == digest or (keeps_rollout and marker is None and read_manifest(disk, checkpoint.digest)):
+    if marker == digest:
+        return
+    # A disk that was filled over links has no marker either.
+    saved_plans = read_manifest(disk, checkpoint.digest) if keeps_rollout and marker is None else None
+    if any(saved_plan.model != FIRST_MODEL for saved_plan in saved_plans or ()):
         return
     # An interrupted preload must leave no claim about the blocks.
     disk.delete_file(MANIFEST_FILE)
