@@ -56,7 +56,23 @@ def test_sweep_reads_no_range_with_the_entry_of_a_retained_stream():
     cluster.run_for(60)
     (key,) = cluster.read_keys("retention/")
     pages = [each for request in cluster.requests for each in request if "retention/" in each.read_prefixes]
-    assert pages and all("retention/" < page.read_end_key < key for page in pages)
+    assert pages and all(
+        "retention/" < page.read_end_key < key or key < page.read_start_key for page in pages
+    )
+
+
+@pytest.mark.parametrize("digit", ["9", "z"])
+def test_entry_whose_damaged_key_sorts_after_every_lease_is_swept(digit):
+    cluster = StreamCluster(retention_s=5)
+    start_station(cluster).create_stream(create_request(3, scope="a"))
+    cluster.run_for(2)
+    (entry,) = cluster.store.execute([Transaction(read_prefixes=("retention/",))])
+    ((key, value),) = entry.values.items()
+    damaged_key = key.replace("retention/0", f"retention/{digit}")
+    cluster.store.execute([Transaction(delete_prefixes=(key,), writes={damaged_key: value})])
+    cluster.run_for(90)
+    assert cluster.read_keys("retention/") == []
+    assert digit == "z" or cluster.read_keys("streams/") == []
 
 
 def test_key_is_free_after_a_sweep_of_a_damaged_retention_entry():

@@ -27,6 +27,8 @@ ACTIVITY_INTERVAL_S = 10.0
 LEASE_S = 2 * ACTIVITY_INTERVAL_S
 SWEEP_INTERVAL_S = 10.0
 SWEEP_BATCH_SIZE = 64
+MAX_LEASE_S = 86_400.0
+"""Only a wrong clock or a damaged key puts a retention entry further in the future."""
 _CONTENT_NAMES = ("active", "claim", "first-choice", "packs", "request", "status", "tokens")
 """The prefixes of a stream's entries, except its counted usage."""
 
@@ -96,6 +98,11 @@ class RetentionSweeper:
     def _sweep_entries(self) -> _Sweep:
         """Visit each due entry once, so that one that cannot be changed does not block the later ones."""
         start_key = RETENTION_PREFIX
+        future_page = Transaction(
+            read_prefixes=(RETENTION_PREFIX,),
+            read_start_key=get_retention_key("", max(self._clocks.list_wall_times()) + MAX_LEASE_S),
+            read_limit=SWEEP_BATCH_SIZE,
+        )
         while True:
             page = Transaction(
                 read_prefixes=(RETENTION_PREFIX,),
@@ -103,7 +110,10 @@ class RetentionSweeper:
                 read_end_key=get_retention_key("", self._get_expiry_limit()),
                 read_limit=SWEEP_BATCH_SIZE,
             )
-            if not (results := (yield [page])) or not (due := self._list_due_entries(results[0].values)):
+            if not (results := (yield [page, future_page])):
+                return
+            page_keys = list(results[0].values)
+            if not (due := self._list_due_entries(results[0].values | results[1].values)):
                 return
             if not (results := (yield [entry.build_read() for entry in due])):
                 return
@@ -119,17 +129,18 @@ class RetentionSweeper:
                 yield deletions
             if moves := [each for each in changes if each.writes]:
                 yield moves
-            if len(due) < SWEEP_BATCH_SIZE:
+            if len(page_keys) < SWEEP_BATCH_SIZE:
                 return
-            start_key = due[-1].key + "\0"
+            start_key = page_keys[-1] + "\0"
 
     def _list_due_entries(self, values: dict[str, bytes]) -> list[_DueEntry]:
         due = []
         for key, value in values.items():
             stream_id, active_until = parse_retention_key(key)
-            if self._is_expired(active_until):
-                idempotency_key = _decode_or_log(key, value, f"({IDEMPOTENCY_KEY_PATTERN})?") or ""
-                due.append(_DueEntry(key, value, StreamEntries(stream_id), idempotency_key))
+            # The checksum covers the key, so the time of a damaged entry proves nothing.
+            idempotency_key = _decode_or_log(key, value, f"({IDEMPOTENCY_KEY_PATTERN})?")
+            if idempotency_key is None or self._is_expired(active_until):
+                due.append(_DueEntry(key, value, StreamEntries(stream_id), idempotency_key or ""))
         return due
 
     def _build_sweep(
