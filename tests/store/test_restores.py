@@ -26,7 +26,7 @@ def test_restore_creates_a_store_with_later_epochs_and_keeps_the_earlier_one(tmp
         assert replay_stream(cluster, later_stream).status_code == 404
         assert create_stream(cluster)["choices"] == stream["choices"]
         status = cluster.get_status()
-        assert (status["store_id"], status["epoch"]) == (store_id, 1 + EPOCH_GAP)
+        assert status["store_id"] == store_id and 1 + EPOCH_GAP <= status["epoch"] < 2**53
     assert (model_path.parent / earlier_id / model_path.name).exists()
     run_command("backup", backup_path, state, "--offline", "--store-id", earlier_id)
     run_command("restore", backup_path, state)
@@ -34,10 +34,17 @@ def test_restore_creates_a_store_with_later_epochs_and_keeps_the_earlier_one(tmp
         assert wait_for_replay(cluster, later_stream) == later_stream["choices"]
 
 
-def test_second_restore_of_one_backup_reuses_no_epoch_of_the_directory(tmp_path, tiny_model_directory):
-    backup_path, epochs = write_entries(add_checksums({LAST_EPOCH_KEY: b"7"}), tmp_path / "backup"), []
-    for placement in ("mesh", "pipeline"):
-        run_command("restore", backup_path, tmp_path / "state")
-        with start_cluster(tmp_path, tiny_model_directory, "--placement", placement) as cluster:
+def test_later_restores_of_one_backup_reuse_no_epoch_in_any_directory(tmp_path, tiny_model_directory):
+    """The backup for the third start has the counter of a store whose host had a clock in the future."""
+    epochs = []
+    for name, placement, counter in (
+        ("a", "mesh", 7),
+        ("b", "pipeline", 7),
+        ("b", "mesh", 2**52),
+        ("b", "pipeline", 7),
+    ):
+        backup_path = write_entries(add_checksums({LAST_EPOCH_KEY: b"%d" % counter}), tmp_path / "backup")
+        run_command("restore", backup_path, tmp_path / name / "state")
+        with start_cluster(tmp_path / name, tiny_model_directory, "--placement", placement) as cluster:
             epochs.append(create_stream(cluster)["epochs"][0])
-    assert epochs[0] < epochs[1]
+    assert epochs == sorted(set(epochs))

@@ -220,7 +220,10 @@ class HostStore:
         if self._claim.has_pending_restore:
             quota_bytes = get_quota_bytes() if self._members else None
             path = self._state.get_pending_restore_path()
-            await initialize_store(store, path, deployment, self._state.manifest, quota_bytes)
+            # Only the clock relates this restore to those of the same backup in other directories.
+            last_epoch = max(self._state.manifest.last_epoch, time.time_ns() // 1000)
+            manifest = replace(self._state.manifest, last_epoch=last_epoch)
+            await initialize_store(store, path, deployment, manifest, quota_bytes)
         # This precedes the read, because a host drops its claim once it has initialized the store.
         is_expected = self.describe_missing_hosts() or any(
             # The first host creates a new store, and its claim may be from before that.
