@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from orbitmesh.controller.rollout import RESUME_GRACE_PERIOD_S
+from orbitmesh.emulation.faults import FaultRecord
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.protocol.lane_records import LaneRecord
@@ -121,8 +122,7 @@ def test_drain_counts_a_fetching_satellite_as_failed_only_if_its_committed_plan_
         10,
     )
     host = MagicMock()
-    host.deployment.context.nodes = cluster.nodes
-    host.local_host.faults.get_link_faults().is_isolated = False
+    host.deployment.context, host.get_time.return_value = cluster.context, cluster.now
     host.get_node_statuses.return_value = {
         node: MagicMock(state="running", report=MagicMock(details=cluster.get_inventory(node).get_status()))
         for node in satellites
@@ -139,6 +139,36 @@ def test_drain_counts_a_fetching_satellite_as_failed_only_if_its_committed_plan_
     drain_other_lane(record)
     with pytest.raises(UsageError, match="no lane in service"):
         drain_other_lane(LaneRecord(max(record.live_plans, key=lambda plan: plan.epoch)))
+
+
+@pytest.mark.parametrize("case", ["nodes", "links", "drop", "station", "partition"])
+def test_drain_counts_nodes_without_a_route_as_failed(tiny_model, case):
+    """Lane 0 has the satellites 8, 9, 16 and 17, and lane 1 has 10."""
+    cluster = start_control_plane(tiny_model)
+    context, (first_station, *other_stations) = cluster.context, cluster.nodes.stations
+    scheduled = list(map(tuple, context.contact_plan.list_scheduled_links(cluster.now).tolist()))
+    stage_links = [link for link in scheduled if {8, 16}.intersection(link)]
+    uplink = next(satellite for station, satellite in scheduled if station == first_station)
+    uplink_links = [link for link in scheduled if uplink in link and first_station not in link]
+    action, nodes, links, drained = {
+        "nodes": ("cut", [8, 16], [], [10]),
+        "links": ("cut", [], stage_links, [10]),
+        "drop": ("drop", [], stage_links, [10]),
+        "station": ("cut", [first_station], [], other_stations),
+        "partition": ("cut", [], uplink_links, other_stations),
+    }[case]
+    if case == "partition":
+        links += [link for link in scheduled if link[0] == first_station and link[1] != uplink]
+    host = MagicMock(**{"get_time.return_value": cluster.now, "deployment.context": context})
+    host.get_node_statuses.return_value = {}
+    host.plans.keys.decode_records.return_value = {lane: cluster.get_record(lane) for lane in range(2)}
+    store = AsyncMock(**{"execute.return_value": [MagicMock(values={})]})
+    check_service = drains.Drains(host, MagicMock(), store)._check_remaining_service
+    asyncio.run(check_service(frozenset(), frozenset(drained), is_shutdown=False))
+    fault = FaultRecord("id", action, frozenset(nodes).union(*links), frozenset(links), 0.0, 1e9)
+    host.local_host.faults.records = {"id": fault}
+    with pytest.raises(UsageError, match="no station" if case == "station" else "no lane"):
+        asyncio.run(check_service(frozenset(), frozenset(drained), is_shutdown=False))
 
 
 def test_grace_period_restarts_when_a_leader_regains_its_lease(tiny_model, next_model):

@@ -5,11 +5,19 @@ from pathlib import Path
 
 import pytest
 
+from orbitmesh.errors import UsageError
+from orbitmesh.protocol.drains import DRAINS_KEY
+from orbitmesh.protocol.lane_records import COPY_PREFIX
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.common.plan_history import PlanHistory
+from orbitmesh.runtime.common.rollouts import start_rollout
+from orbitmesh.scenario.loading import load_scenario
 from tests.control.test_deployments import has_damaged_values, read_control_values
 from tests.control.test_lane_closing import start_control_plane
 from tests.control.test_rollouts import get_progress, wait_for_end, wait_for_phase
+from tests.support.control_cluster import SPARE
 
 
 @pytest.mark.parametrize(
@@ -21,13 +29,38 @@ def test_new_leader_keeps_the_model_despite_a_damaged_record(tiny_model, next_mo
     wait_for_end(cluster) if is_complete else wait_for_phase(cluster, "emptying")
     cluster.inject("kill", cluster.nodes.controllers, 1)
     ((key, value),) = [item for item in read_control_values(cluster).items() if item[0].endswith(key_suffix)]
-    cluster.store.execute([Transaction(writes={key: value[:-1] + bytes([value[-1] ^ 1])})])
+    damaged_value = value[:-1] + bytes([value[-1] ^ 1])
+    cluster.store.execute([Transaction(writes={key: damaged_value}, delete_prefixes=(COPY_PREFIX,))])
     cluster.wait_until(lambda: not has_damaged_values(cluster), 10)
     cluster.run_for(3)
     assert cluster.get_record().plan.model == next_model.identity.weights_digest
     wait_for_end(cluster)
     assert get_progress(cluster)["model"] == "next-model"
     cluster.wait_until(lambda: cluster.is_lane_ready(cluster.get_record().plan), 16)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_new_leader_keeps_the_requests_of_damaged_records(tiny_model, next_model, is_cancelled):
+    """No lane shows the deploy or the cancellation yet."""
+    cluster = start_control_plane(tiny_model)
+    if is_cancelled:
+        cluster.deploy_model(next_model)
+        cluster.wait_for_phase("emptying", 60, lane=1)
+    cluster.inject("kill", cluster.nodes.controllers, 1)
+    cluster.cancel_rollout() if is_cancelled else cluster.deploy_model(next_model)
+    cluster.write_drains([SPARE], 1)
+    cluster.run_for(0.5)
+    values = read_control_values(cluster)
+    cluster.store.execute([Transaction(writes=dict.fromkeys([ROLLOUT_KEY, DRAINS_KEY], b"damaged"))])
+    cluster.wait_until(lambda: not has_damaged_values(cluster), 10)
+    assert all(read_control_values(cluster)[key] == values[key] for key in (ROLLOUT_KEY, DRAINS_KEY))
+
+
+def test_deploy_without_a_controller_is_refused(tiny_model, next_model):
+    scenario = load_scenario("small", ["service.controller_count=0"])
+    deployment = create_deployment(scenario, tiny_model, "mesh")
+    with pytest.raises(UsageError, match="controller_count is 0"):
+        start_rollout(deployment, PlanHistory(deployment), next_model, "next")
 
 
 def test_holder_serves_a_block_that_its_disk_has_dropped(tiny_model, next_model):

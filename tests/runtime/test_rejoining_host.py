@@ -6,7 +6,8 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from orbitmesh.emulation.faults import FaultRecord
+from orbitmesh.emulation.faults import FaultRecord, LinkFaults
+from orbitmesh.protocol.lane_records import LaneRecord
 from orbitmesh.runtime.host.state_directory import Manifest
 from orbitmesh.runtime.launcher import local_host
 from orbitmesh.runtime.launcher.launcher import Launcher
@@ -81,18 +82,48 @@ def test_start_is_recorded_before_time_starts_and_an_empty_host_awaits_its_block
     assert launcher._wait_for_blocks.called == is_rejoining
 
 
+def start_preloaded_host(is_rejoining, has_missed_rollout, station_urls):
+    launcher = MagicMock(
+        _wait_for_store=AsyncMock(), _wait_for_prepared_hosts=AsyncMock(), _wait_for_blocks=AsyncMock()
+    )
+    launcher._programs.state.manifest = Manifest(preloaded_digest="digest")
+    launcher._layout.get_preload_digest.return_value = "digest"
+    launcher._programs.store.open_store = AsyncMock()
+    launcher._cluster.clock.configure_mock(is_started=is_rejoining, time_scale=1.0)
+    launcher._cluster.get_station_urls.return_value = station_urls
+    launcher._cluster.deployment.context.nodes.stations = range(10, 13)
+    launcher._find_uncovered_stations.return_value = {11}
+    launcher._programs.ports.admin_address = ("127.0.0.1", 0)
+    rollouts = MagicMock(has_missed_rollout=lambda: has_missed_rollout)
+    asyncio.run(Launcher._start_cluster(launcher, AsyncMock(), rollouts))
+    return launcher
+
+
+@pytest.mark.parametrize(("is_rejoining", "has_missed"), [(False, False), (False, True), (True, False)])
+def test_preloaded_host_awaits_its_blocks_if_the_cluster_has_run_without_it(is_rejoining, has_missed):
+    launcher = start_preloaded_host(is_rejoining, has_missed, {10: "first"})
+    assert launcher._wait_for_blocks.called == (is_rejoining or has_missed)
+
+
+@pytest.mark.parametrize(("urls", "expected"), [({}, "no API"), ({11: "b", 12: "c"}, "API at c/v1")])
+def test_host_is_ready_while_the_hosts_of_stations_are_down(capsys, urls, expected):
+    start_preloaded_host(True, False, urls)
+    assert expected in capsys.readouterr().out
+
+
 def test_wait_for_blocks_ends_once_each_satellite_that_can_fetch_has_been_complete():
     """Satellite 2 is killed, 3 is isolated, no plan names 4, and 5 belongs to another host."""
-    complete, incomplete = ({"epochs": [[0, 1]], "incomplete_epochs": epochs} for epochs in ([], [[0, 1]]))
-    details = {0: [complete], 1: [{}, {"epochs": [], "incomplete_epochs": []}, incomplete, complete]}
+    complete = {"epochs": [[0, 1]], "incomplete_epochs": [], "model": "next"}
+    outdated, incomplete = complete | {"model": ""}, complete | {"incomplete_epochs": [[0, 1]]}
+    details = {0: [complete], 1: [{}, complete | {"epochs": []}, outdated, incomplete, complete]}
     launcher = Launcher.__new__(Launcher)
     launcher._layout = MagicMock(local_nodes=frozenset(range(5)))
     cluster = launcher._cluster = MagicMock()
     cluster.deployment.context.nodes.satellites = range(6)
-    cluster.plans.records = {0: MagicMock(**{"plan.satellite_blocks": [0, 1, 2, 3, 5]})}
+    cluster.plans.records = {0: LaneRecord(MagicMock(satellite_blocks=[0, 1, 2, 3, 5], model="next"))}
     host = launcher._local_host = MagicMock()
     host.faults.get_node_state = lambda node: "killed" if node == 2 else "running"
-    host.faults.get_link_faults = lambda node: MagicMock(is_isolated=node == 3)
+    host.faults.get_link_faults = lambda node: LinkFaults(is_isolated=node == 3)
     host.get_node_status = lambda node: MagicMock(**{"report.details": details.get(node, [{}]).pop(0)})
     asyncio.run(asyncio.wait_for(launcher._wait_for_blocks(), 60))
     assert details == {0: [], 1: []}

@@ -13,11 +13,13 @@ from orbitmesh.protocol.lane_records import (
     DeploymentKeys,
     LaneRecord,
     add_checksums,
+    get_copy_key,
     verify_values,
 )
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.common.disks import DirectoryDisk
 from orbitmesh.runtime.common.plan_history import PlanHistory
 from orbitmesh.runtime.common.rollouts import MAX_MODEL_COUNT, is_rollout_pending
 from orbitmesh.runtime.host.model_files import ModelFiles
@@ -29,6 +31,7 @@ from orbitmesh.runtime.launcher.store.deployment_change import (
 )
 from orbitmesh.runtime.launcher.store.initialization import initialize_store
 from orbitmesh.runtime.launcher.store.restores import stage_restore
+from orbitmesh.satellite.weights.manifest import write_manifest
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.support.backups import create_async_client, read_entries, write_entries
@@ -129,7 +132,7 @@ def test_return_to_an_earlier_scenario_ignores_its_stored_lanes(deployment, chan
 
 def test_damaged_rollout_is_rebuilt_from_the_previous_lanes(deployment, changed_deployment):
     store = create_store(deployment)
-    store.execute([Transaction(writes={ROLLOUT_KEY: b"damaged"})])
+    store.execute([Transaction(writes=dict.fromkeys([ROLLOUT_KEY, get_copy_key(ROLLOUT_KEY)], b"damaged"))])
     assert list_models(start_deployment(store, changed_deployment)) == [DEPLOYED, DEPLOYED]
 
 
@@ -159,12 +162,12 @@ def test_first_model_of_a_released_record(model, previous_model, listed_models, 
     assert "".join(digest for digest in "abcdz" if has_first_model(rollout, digest)) == expected_first_models
 
 
-def transfer_released_record(deployment, listed_models):
+def transfer_released_record(deployment, listed_models, state_path=None):
     """In listed_models, m is the --model of deployment. The last two are those of the last rollout."""
     digests = [deployment.checkpoint.identity.weights_digest if key == "m" else key for key in listed_models]
     models = dict.fromkeys(digests, ModelEntry("", ""))
     rollout = Rollout("b637d5dfc805614d", digests[-1], digests[-2], models=models)
-    return transfer_snapshot(RolloutSnapshot(rollout, {}), deployment).rollout
+    return transfer_snapshot(RolloutSnapshot(rollout, {}), deployment, state_path).rollout
 
 
 @pytest.mark.parametrize(("listed_models", "is_ambiguous"), [("mbc", False), ("mbcd", True), ("cd", True)])
@@ -173,8 +176,22 @@ def test_ambiguous_released_record_continues_with_a_warning(deployment, caplog, 
     assert ("cannot show whether --model has changed" in caplog.text) == is_ambiguous
 
 
+@pytest.mark.parametrize(
+    ("has_changed", "held_model", "expected"), [(True, "d", FIRST_MODEL), (False, "d", "d"), (True, "z", "d")]
+)
+def test_satellites_disk_shows_whether_the_model_of_an_ambiguous_record_has_changed(
+    deployment, tmp_path, has_changed, held_model, expected
+):
+    """A disk with the model z is from another rollout, and proves nothing."""
+    plan = msgspec.structs.replace(deployment.initial_plan[0], model=held_model)
+    digest = "another" if has_changed else deployment.checkpoint.digest
+    write_manifest(DirectoryDisk(tmp_path / "sat-00-00"), digest, [plan])
+    assert transfer_released_record(deployment, "amcd", tmp_path).target_model == expected
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The record does not identify the first model")
 def test_model_that_an_earlier_release_deployed_first_serves_as_the_changed_model(deployment):
+    """The host that transfers the record has no satellite's disk."""
     assert transfer_released_record(deployment, "amcd").target_model == FIRST_MODEL
 
 
@@ -191,7 +208,7 @@ def test_drains_of_an_earlier_release_are_converted_once(deployment, tmp_path, i
     cleared = add_checksums({DRAINS_KEY: b""})
     store.execute([Transaction(writes=add_checksums(payloads) | cleared)])
     start_deployment(store, deployment)
-    assert read_entries(store, DRAINS_KEY) == cleared
+    assert read_entries(store, DRAINS_KEY) == {DRAINS_KEY: cleared[DRAINS_KEY]}
 
 
 def test_model_file_of_another_layout_stays_until_the_model_is_loaded(tiny_model, tmp_path):

@@ -10,6 +10,7 @@ from orbitmesh.protocol.drains import DRAINS_KEY, decode_drain_record
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.fleet import FLEET_KEY, FleetRecord, decode_fleet_record
 from orbitmesh.protocol.lane_records import (
+    COPY_PREFIX,
     DEPLOYMENT_KEY,
     LAST_EPOCH_KEY,
     LEASE_PREFIX,
@@ -83,7 +84,14 @@ class RecordStore:
         if self._conditions.get(OWNER_KEY) == token and self._environment.now < self._reload_time:
             return True
         self._is_busy = True
-        prefixes = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, *REQUEST_KEYS, MODEL_PREFIX, self._keys.prefix)
+        prefixes = (
+            DEPLOYMENT_KEY,
+            LAST_EPOCH_KEY,
+            *REQUEST_KEYS,
+            COPY_PREFIX,
+            MODEL_PREFIX,
+            self._keys.prefix,
+        )
         self._environment.request_store(
             [Transaction(read_prefixes=prefixes)],
             lambda results: self._handle_read(token, results),
@@ -177,7 +185,7 @@ class RecordStore:
         if DEPLOYMENT_KEY in damaged_keys:
             writes[DEPLOYMENT_KEY] = keys.deployment.encode()
         if DRAINS_KEY in damaged_keys:
-            writes[DRAINS_KEY] = b""
+            writes[DRAINS_KEY] = payloads.get(DRAINS_KEY, b"")
         if ROLLOUT_KEY in damaged_keys:
             writes[ROLLOUT_KEY] = msgspec.msgpack.encode(self.rollout)
         new_records = [

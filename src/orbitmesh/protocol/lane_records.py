@@ -3,6 +3,7 @@
 import re
 import zlib
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import cached_property
 from typing import Literal
 
@@ -17,6 +18,9 @@ DEPLOYMENT_KEY = CONTROL_PREFIX + "deployment"
 LAST_EPOCH_KEY = CONTROL_PREFIX + "last-epoch"
 """The highest epoch number that any deployment has allocated, in decimal."""
 LEASE_PREFIX = CONTROL_PREFIX + "lease/"
+COPY_PREFIX = CONTROL_PREFIX + "copies/"
+_COPIED_KEYS = frozenset(CONTROL_PREFIX + name for name in ("drains", "fleet", "rollout"))
+"""Nothing else implies the operator's requests, so each write of these keys also writes a copy."""
 _PLAN_KEY_PATTERN = re.compile(CONTROL_PREFIX + "plans/[^/]+/(first|revisions|lanes/.*)")
 
 Phase = Literal[
@@ -85,20 +89,34 @@ def is_plan_key(key: str) -> bool:
     return bool(_PLAN_KEY_PATTERN.fullmatch(key))
 
 
+def get_copy_key(key: str) -> str:
+    return COPY_PREFIX + key.removeprefix(CONTROL_PREFIX)
+
+
 def add_checksums(payloads: Mapping[str, bytes]) -> dict[str, bytes]:
-    return {key: add_checksum(key, payload) for key, payload in payloads.items()}
+    """Return the values to write, with the copies of the operator's records."""
+    copies = {get_copy_key(key): payload for key, payload in payloads.items() if key in _COPIED_KEYS}
+    return {key: add_checksum(key, payload) for key, payload in {**payloads, **copies}.items()}
 
 
 def verify_values(values: Mapping[str, bytes]) -> tuple[dict[str, bytes], list[str]]:
-    """Return the payloads of the intact values, and the keys of the damaged ones."""
+    """Return the payloads of the intact values, and the keys of the damaged ones.
+
+    A damaged key has a payload too if values has its intact copy. The copies are in neither result.
+    """
     payloads, damaged_keys = {}, []
     for key, value in values.items():
+        if key.startswith(COPY_PREFIX):
+            continue
         # 0.1.0 saved no checksums. Its other values belong to a deployment that no later release selects.
         is_unchecked = key == LAST_EPOCH_KEY and value.isdigit()
         try:
             payloads[key] = value if is_unchecked else verify_checksum(key, value)
         except DamagedValueError:
             damaged_keys.append(key)
+            if (copy_key := get_copy_key(key)) in values:
+                with suppress(DamagedValueError):
+                    payloads[key] = verify_checksum(copy_key, values[copy_key])
     return payloads, damaged_keys
 
 

@@ -23,6 +23,11 @@ MAX_MODEL_COUNT = 32
 
 def start_rollout(deployment: Deployment, plans: PlanHistory, checkpoint: Checkpoint, source: str) -> Rollout:
     """Return the record that rolls checkpoint out. Raises UsageError."""
+    if not deployment.context.nodes.controllers:
+        raise UsageError(
+            f"model {source}: a rollout needs a controller, and service.controller_count is 0; restart the "
+            "cluster with one, or with this --model"
+        )
     first, rollout, digest = deployment.checkpoint, plans.rollout, checkpoint.identity.weights_digest
     model, lanes = first.identity.get_model_id(digest), plans.get_current_plans()
     # Saved streams repeat the name, so another directory of known weights changes only the source.

@@ -60,6 +60,7 @@ class Cluster:
         configuration = (
             PROTOCOL_VERSION,  # Releases without a version compare only this digest.
             self.deployment.get_digest(),
+            self.deployment.checkpoint.config.name,
             self.deployment.checkpoint.identity.tokenizer_digest,
             json.dumps(self.deployment.checkpoint.tokenizer.get_settings(), sort_keys=True),
             self.deployment.scenario.model_dump_json(),
@@ -79,11 +80,12 @@ class Cluster:
     def get_node_statuses(self) -> dict[int, NodeStatus]:
         return self._merge_statuses(self._get_host_reports())
 
-    def get_station_urls(self) -> list[str]:
+    def get_station_urls(self) -> dict[int, str]:
+        """By station, in order. It omits those of a host that has not answered in this launch."""
         urls = {
             node: url for report in self._peer_reports.values() for node, url in report.station_urls.items()
         }
-        return [url for _, url in sorted({**urls, **self.local_host.get_station_urls()}.items())]
+        return dict(sorted({**urls, **self.local_host.get_station_urls()}.items()))
 
     def get_status(self, lateness_since: float | None = None, is_summary: bool = False) -> dict[str, Any]:
         """Return the body of GET /status. Lateness covers the time since the cluster was ready by default."""
@@ -101,7 +103,7 @@ class Cluster:
             "store_error": self.store_error,
             "api_keys_error": self.keys.error or self._find_key_mismatch(),
             "model_errors": [report.model_error for report in reports.values() if report.model_error],
-            "station_urls": self.get_station_urls(),
+            "station_urls": list(self.get_station_urls().values()),
             "host_cpu_cores": sum(report.cpu_usage.recent_cores for report in reports.values()),
             **summarize_usages(list(self._cpu_usages.values())),
             "protocol_version": PROTOCOL_VERSION,
@@ -195,7 +197,7 @@ class Cluster:
             self._refuse_host(
                 host,
                 "runs another scenario, model, tokenizer, chat template, placement, store or cluster file; "
-                "start every host with the same options",
+                "start every host with the same options, and with the same name for the model's directory",
             )
             return
         # Hosts that have joined reload their files at different times, which must not separate them.

@@ -9,6 +9,7 @@ from pydantic import BaseModel, ConfigDict, Field
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.hub import resolve_source
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
 from orbitmesh.protocol.lane_records import add_checksums
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout, RolloutSnapshot, encode_models
@@ -54,6 +55,8 @@ class HostRollouts:
         self._local_host = cluster.local_host
         self.exchange = ModelExchange(self._files, layout)
         self._saved_models: dict[str, ModelEntry] = {}
+        self._previous_snapshot = state.manifest.rollout_snapshot
+        """That of the previous launch."""
         self._saved_snapshot: RolloutSnapshot | None = None
         self._unsaved_snapshot: RolloutSnapshot | None = None
         self._lock = asyncio.Lock()
@@ -81,6 +84,13 @@ class HostRollouts:
         with suppress(StoreUnavailableError):
             self._plans.add_plans(await self._execute_transaction(self._plans.create_read_transaction()))
         await self._try_apply_record()
+
+    def has_missed_rollout(self) -> bool:
+        """Return whether a lane has changed its model since this host last followed the record."""
+        models = self._previous_snapshot.lane_models if self._previous_snapshot else {}
+        return any(
+            plan.model != models.get(plan.lane, FIRST_MODEL) for plan in self._plans.get_current_plans()
+        )
 
     def _has_current_record(self) -> bool:
         """A full store delays transfer_operator_records, so the record may name another deployment."""

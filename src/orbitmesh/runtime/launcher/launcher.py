@@ -288,7 +288,7 @@ class Launcher:
         await wait_until(self._are_nodes_ready, "the stations to be able to serve", self._get_unready_reason)
         cluster.ready_time = cluster.get_time()
         cluster.sample_counters()
-        if not is_preloaded:
+        if is_rejoining or (not should_preload and rollouts.has_missed_rollout()):
             await self._wait_for_blocks()
         address, port = self._programs.ports.admin_address
         stations, uncovered = cluster.deployment.context.nodes.stations, self._find_uncovered_stations()
@@ -298,11 +298,12 @@ class Launcher:
                 self._programs.get_name(station),
                 cluster.deployment.scenario.ground.stations[stations.index(station)].name,
             )
-        urls = dict(zip(stations, cluster.get_station_urls(), strict=False))
-        url = urls[min(urls, key=uncovered.__contains__)]
+        api_description = "no API until a host with a station returns"
+        if urls := cluster.get_station_urls():
+            api_description = f"API at {urls[min(urls, key=uncovered.__contains__)]}/v1"
         node_count = len(self._layout.node_hosts) - len(cluster.deployment.context.nodes.subprocesses)
         print(
-            f"ready: {node_count} nodes, API at {url}/v1, dashboard at http://{address}:{port}/",
+            f"ready: {node_count} nodes, {api_description}, dashboard at http://{address}:{port}/",
             flush=True,
         )
 
@@ -315,9 +316,11 @@ class Launcher:
         awaited = set(self._layout.local_nodes.intersection(nodes.satellites))
 
         def have_satellites_fetched() -> bool:
-            records = self._cluster.plans.records.values()
-            holders = {satellite for record in records for satellite in record.plan.satellite_blocks}
-            awaited.intersection_update([node for node in awaited & holders if self._is_fetching(node)])
+            models: dict[int, set[str]] = {}
+            for record in self._cluster.plans.records.values():
+                for satellite in awaited.intersection(record.plan.satellite_blocks):
+                    models.setdefault(satellite, set()).update(plan.model for plan in record.live_plans)
+            awaited.intersection_update([node for node in models if self._is_fetching(node, models[node])])
             return not awaited
 
         await wait_until(
@@ -326,12 +329,19 @@ class Launcher:
             lambda: f": {len(awaited)} remain, such as {nodes.get_name(min(awaited))}",
         )
 
-    def _is_fetching(self, satellite: int) -> bool:
-        """A satellite without a plan lacks no block yet. One that a fault stops or isolates cannot fetch."""
+    def _is_fetching(self, satellite: int, models: set[str]) -> bool:
+        """A satellite without a plan of models lacks no block yet. One that a fault stops cannot fetch."""
         faults, details = self._local_host.faults, self._local_host.get_node_status(satellite).report.details
-        if faults.get_node_state(satellite) != "running" or faults.get_link_faults(satellite).is_isolated:
+        link_faults = faults.get_link_faults(satellite)
+        if (
+            faults.get_node_state(satellite) != "running"
+            or link_faults.is_isolated
+            or link_faults.are_all_links_cut
+        ):
             return False
-        return not details.get("epochs") or bool(details["incomplete_epochs"])
+        return (
+            not details.get("epochs") or bool(details["incomplete_epochs"]) or details["model"] not in models
+        )
 
     def _save_manifest(self) -> None:
         with convert_full_disk_error(self._programs.options.state_directory):
@@ -392,7 +402,7 @@ class Launcher:
             await self._programs.store.ensure_initialized(store, self._cluster.deployment)
             self._is_store_initialized = True
         await fleet.read_state()
-        await transfer_operator_records(store, self._cluster.deployment)
+        await transfer_operator_records(store, self._cluster.deployment, self._programs.state.path)
         await store.execute(self._cluster.deployment.create_bootstrap_transactions())
         if not (deployment := self._cluster.deployment).context.nodes.controllers:
             (counter,) = await store.execute([Transaction(read_prefixes=(LAST_EPOCH_KEY,))])

@@ -105,6 +105,14 @@ class LocalHost:
                 state = self.faults.get_node_state(node)
                 self._commands.put_nowait(NodeCommand(node, state, should_wipe=node in satellites))
 
+    def wipe_dead_satellites(self, satellites: frozenset[int]) -> None:
+        for node in sorted(satellites & self._local_nodes):
+            self._commands.put_nowait(NodeCommand(node, "killed", should_wipe=True))
+
+    def stop_stores(self) -> None:
+        for node in self._local_nodes.intersection(self._stores):
+            self._commands.put_nowait(NodeCommand(node, "killed"))
+
     def stop_nodes(self) -> None:
         """Return once every process has exited."""
         self._connection.close()

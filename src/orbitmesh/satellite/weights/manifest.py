@@ -22,12 +22,15 @@ def write_manifest(disk: Disk, model_digest: str, plans: Iterable[LanePlan]) -> 
     )
 
 
-def read_manifest(disk: Disk, model_digest: str) -> tuple[LanePlan, ...] | None:
-    """Return the saved plans, or None if the file is absent, corrupt or for another model."""
+def decode_manifest(data: bytes) -> Manifest | None:
+    """Return None if data is corrupt."""
     try:
-        manifest = msgspec.msgpack.decode(
-            zlib.decompress(disk.read_file(MANIFEST_FILE) or b""), type=Manifest
-        )
+        return msgspec.msgpack.decode(zlib.decompress(data), type=Manifest)
     except (zlib.error, msgspec.DecodeError):
         return None
-    return manifest.plans if manifest.model_digest == model_digest else None
+
+
+def read_manifest(disk: Disk, model_digest: str) -> tuple[LanePlan, ...] | None:
+    """Return the saved plans, or None if the file is absent, corrupt or for another model."""
+    manifest = decode_manifest(disk.read_file(MANIFEST_FILE) or b"")
+    return manifest.plans if manifest and manifest.model_digest == model_digest else None

@@ -11,11 +11,12 @@ from pydantic import BaseModel, ConfigDict, Field
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.drains import DRAINS_KEY, DrainRecord, decode_drain_record
 from orbitmesh.protocol.fleet import FLEET_KEY, decode_fleet_record
-from orbitmesh.protocol.lane_records import LaneRecord, add_checksums, verify_values
+from orbitmesh.protocol.lane_records import LaneRecord, add_checksums, get_copy_key, verify_values
 from orbitmesh.protocol.serving_lanes import list_serving_lanes
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.host.cluster_file import Host
 from orbitmesh.runtime.host.host_assignment import Layout, find_host
+from orbitmesh.runtime.launcher.admin.connectivity import find_cut_off_nodes
 from orbitmesh.runtime.launcher.cluster import Cluster
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
@@ -48,20 +49,22 @@ def check_drain(
     after: frozenset[int],
     is_shutdown: bool = False,
     dead: frozenset[int] = frozenset(),
+    cut_off: frozenset[int] = frozenset(),
 ) -> None:
     """Raise UsageError unless a station and a lane serve once the drained nodes change from before to after.
 
     Where the failed nodes have stopped the service already, it must return when all but the dead recover.
     Each served model must keep a lane too, unless is_shutdown is set: those nodes stop even after a refusal.
+    cut_off has the satellites that only the drained stations reach.
     """
     is_station_outage = (before | failed).issuperset(nodes.stations)
     if (after if is_station_outage else after | failed).issuperset(nodes.stations):
         raise UsageError("the drain would leave no station in service")
     is_lane_outage = not list_serving_lanes(records, before, failed)
-    if not list_serving_lanes(records, after, dead if is_lane_outage else failed):
+    if not list_serving_lanes(records, after, dead if is_lane_outage else failed | cut_off):
         raise UsageError(
             "the drain would leave no lane in service; "
-            "any other lane is drained, has lost satellites, or is closed for a rollout or a repair"
+            "any other lane is drained, has lost satellites or links, or is closed for a rollout or a repair"
         )
     # An emptying lane still serves its model if no other lane does.
     reopened = [LaneRecord(record.plan) if record.phase == "emptying" else record for record in records]
@@ -88,6 +91,10 @@ class Drains:
         self._store = store
         self._nodes = cluster.deployment.context.nodes
         self._host_owner = _get_owner(layout.local_host)
+
+    async def read_operator_drains(self) -> frozenset[int]:
+        """Return the nodes that stay drained until `orbitmesh drain --undo`."""
+        return self._nodes.find_ids((await self._read_record())[1].names_by_owner.get(OPERATOR, ()))
 
     async def list_names(self) -> list[str]:
         return sorted((await self._read_record())[1].names)
@@ -161,15 +168,13 @@ class Drains:
         keys = self._cluster.plans.keys
         result = await self._execute_transaction(Transaction(read_prefixes=(keys.prefix,)))
         records = keys.decode_records(verify_values(result.values)[0])
-        failed = frozenset(
+        failed = self._find_unreachable_nodes().union(
             node
             for node, status in self._cluster.get_node_statuses().items()
-            if status.state != "running"
-            or any(
+            if any(
                 lane in records and epoch <= records[lane].plan.epoch  # A later epoch is only being prepared.
                 for lane, epoch in status.report.details.get("incomplete_epochs", ())
             )
-            or self._cluster.local_host.faults.get_link_faults(node).is_isolated
         )
         return records.values(), failed, {keys.revisions_key: result.values.get(keys.revisions_key)}
 
@@ -189,6 +194,16 @@ class Drains:
                 obstacles.append(f"{count} streams of {name} depend on drained nodes")
         return obstacles
 
+    def _find_unreachable_nodes(self, drained: frozenset[int] = frozenset()) -> frozenset[int]:
+        """Return the nodes that are down, or have no route to or from a station outside drained."""
+        cluster = self._cluster
+        faults = cluster.local_host.faults.records.values()
+        absent = {node for node, status in cluster.get_node_statuses().items() if status.state != "running"}
+        absent.update(*(fault.nodes for fault in faults if fault.cuts_nodes or fault.action == "isolate"))
+        absent.update(drained.intersection(self._nodes.stations))  # A drained satellite still relays.
+        lost_links = [link for fault in faults for link in fault.links]
+        return find_cut_off_nodes(cluster.deployment.context, cluster.get_time(), absent, lost_links)
+
     async def _check_remaining_service(
         self, before: frozenset[int], after: frozenset[int], is_shutdown: bool
     ) -> dict[str, bytes | None]:
@@ -197,7 +212,8 @@ class Drains:
         fleet = decode_fleet_record(verify_values(values)[0].get(FLEET_KEY)).get_state(self._nodes)
         records, failed, conditions = await self.read_lanes()
         before, after = before | fleet.drained, after | fleet.drained
-        check_drain(records, self._nodes, failed, before, after, is_shutdown, fleet.dead)
+        cut_off = self._find_unreachable_nodes(after)
+        check_drain(records, self._nodes, failed, before, after, is_shutdown, fleet.dead, cut_off)
         return conditions | {FLEET_KEY: values.get(FLEET_KEY)}
 
     async def _execute_transaction(self, transaction: Transaction) -> TransactionResult:
@@ -205,8 +221,9 @@ class Drains:
         return (await retry_store_call(lambda: self._store.execute([transaction])))[0]
 
     async def _read_record(self) -> tuple[bytes | None, DrainRecord]:
-        """Return the stored value and its record, which is empty if the value is damaged."""
-        result = await self._execute_transaction(Transaction(read_prefixes=(DRAINS_KEY,)))
+        """Return the stored value and its record, which is empty if the value and its copy are damaged."""
+        prefixes = (DRAINS_KEY, get_copy_key(DRAINS_KEY))
+        result = await self._execute_transaction(Transaction(read_prefixes=prefixes))
         payloads, _ = verify_values(result.values)
         return result.values.get(DRAINS_KEY), decode_drain_record(payloads.get(DRAINS_KEY))
 

@@ -16,7 +16,7 @@ from orbitmesh.placement.lanes.repair import get_home_plan
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.drains import DRAINS_KEY, decode_drain_record
 from orbitmesh.protocol.fleet import FLEET_KEY, FleetRecord, FleetState, Membership, decode_fleet_record
-from orbitmesh.protocol.lane_records import add_checksums, verify_values
+from orbitmesh.protocol.lane_records import add_checksums, get_copy_key, verify_values
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.launcher.admin.drains import Drains
@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 POLL_INTERVAL_S = 0.5
 RELAY_DURATION_S = 2.0
 """A retired satellite relays for this emulated time, in which the FleetNotice takes it out of all routes."""
+REVISION_GAP = 1_000_000
+"""Skips the revisions that a launcher's copy of the record may have missed, which satellites would ignore."""
 
 
 class FleetRequest(BaseModel):
@@ -102,9 +104,13 @@ class FleetChanges:
         satellites = frozenset(map(self._get_satellite, request.add or request.retire))
         self._check_start()
         deadline = time.monotonic() + request.timeout_s
+        if request.add:
+            await self._check_addition(satellites)
         plan_change = self._plan_addition if request.add else self._plan_retirement
         await self._update_record(lambda state: plan_change(state, satellites))
         while obstacles := self._list_obstacles(await self.read_state(), satellites, bool(request.add)):
+            if request.add:
+                await self._check_addition(satellites)  # A drain may have begun since.
             if time.monotonic() >= deadline:
                 raise TimeoutError(
                     f"the change is incomplete after {request.timeout_s:g} s, and continues: {obstacles[0]}"
@@ -132,6 +138,20 @@ class FleetChanges:
                 f"node {name!r} is a {self._nodes.get_role(node)}; give satellites, or use `orbitmesh drain`"
             )
         return node
+
+    async def _check_addition(self, satellites: frozenset[int]) -> None:
+        """Raise UsageError if one of satellites could never serve."""
+        if drained := satellites & await self._drains.read_operator_drains():
+            names = " ".join(map(self._nodes.get_name, sorted(drained)))
+            raise UsageError(
+                f"a drained satellite gets no role; run `orbitmesh drain --undo {names}`, and repeat this"
+            )
+        for plan in () if self._nodes.controllers else self._cluster.plans.get_current_plans():
+            if migrating := satellites & (_get_all_satellites(plan) - plan.satellite_blocks.keys()):
+                raise UsageError(
+                    f"{self._nodes.get_name(min(migrating))} needs a migration of lane {plan.lane}, and "
+                    "service.controller_count is 0; restart with a controller"
+                )
 
     def _plan_addition(self, state: FleetState, satellites: frozenset[int]) -> dict[int, Membership]:
         """A repeated request only waits. Adding a retiring satellite cancels its retirement."""
@@ -204,7 +224,7 @@ class FleetChanges:
     async def _read_values(self) -> dict[str, bytes | None]:
         """Apply the stored record, and return its value and that of the drains.
 
-        A damaged record is replaced with this launcher's copy.
+        A damaged record is replaced with its copy in the store, or else with this launcher's.
         """
         async with self._lock:
             while True:
@@ -214,12 +234,20 @@ class FleetChanges:
                 if FLEET_KEY not in damaged_keys:
                     self._apply_record(decode_fleet_record(payloads.get(FLEET_KEY)))
                     return values
-                record = self._cluster.fleet_record
+                copy = await self._execute_transaction(Transaction(read_prefixes=(get_copy_key(FLEET_KEY),)))
+                if payload := verify_values(result.values | copy.values)[0].get(FLEET_KEY):
+                    record = decode_fleet_record(payload)
+                else:
+                    known = self._cluster.fleet_record
+                    record = FleetRecord(known.revision + REVISION_GAP, known.memberships)
                 logger.error("replacing the damaged %s with its revision %d", FLEET_KEY, record.revision)
                 await self._write_record(record, values)
 
     def _apply_record(self, record: FleetRecord) -> None:
-        cluster, dead = self._cluster, record.get_state(self._nodes).dead
+        cluster, state = self._cluster, record.get_state(self._nodes)
+        dead = state.dead
+        if not cluster.has_read_fleet:  # They may have retired while this host was down.
+            cluster.local_host.wipe_dead_satellites(state.retired & cluster.local_host.faults.dead_satellites)
         cluster.fleet_record, cluster.has_read_fleet = record, True
         now = cluster.clock.get_time()
         stopping = dead - cluster.local_host.faults.dead_satellites if cluster.ready_time is not None else ()

@@ -2,16 +2,12 @@
 
 from collections.abc import Collection
 
-import numpy as np
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
-
 from orbitmesh.errors import UsageError
-from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.fleet import FleetState
 from orbitmesh.protocol.lane_records import LaneRecord
 from orbitmesh.protocol.serving_lanes import list_serving_lanes
+from orbitmesh.runtime.launcher.admin.connectivity import find_cut_off_nodes
 from orbitmesh.runtime.launcher.admin.drains import check_drain
 
 SAMPLE_COUNT = 15
@@ -40,7 +36,9 @@ def check_retirement(
     for index in range(SAMPLE_COUNT):
         delay_s = index * plan.period_s / SAMPLE_COUNT
         before, after = (
-            list_serving_lanes(lanes, fleet.drained | more, _find_cut_off(plan, now + delay_s, absent | more))
+            list_serving_lanes(
+                lanes, fleet.drained | more, find_cut_off_nodes(context, now + delay_s, absent | more)
+            )
             for more in (frozenset[int](), leaving)
         )
         if before and not after:
@@ -48,13 +46,3 @@ def check_retirement(
                 f"the retirement would leave no station a route to a lane, {delay_s:.0f} s from now, "
                 "because retired satellites do not relay; retire fewer satellites"
             )
-
-
-def _find_cut_off(plan: ContactPlan, time: float, absent: frozenset[int]) -> frozenset[int]:
-    """Return absent, and the satellites whose every scheduled route to a station leads through those."""
-    count = len(plan.graph.offsets) - 1
-    links = np.minimum(plan.list_scheduled_links(time), count)  # One node stands for all stations.
-    links = links[~np.isin(links, list(absent)).any(axis=1)]
-    graph = coo_array((np.ones(len(links)), (links[:, 0], links[:, 1])), shape=(count + 1, count + 1))
-    labels = connected_components(graph, directed=False)[1]
-    return frozenset(np.flatnonzero(labels != labels[count]).tolist())

@@ -5,6 +5,7 @@ Plans belong to one deployment. A rollout belongs to the --model that it replace
 
 import logging
 from collections.abc import Mapping
+from pathlib import Path
 
 import msgspec
 
@@ -13,6 +14,7 @@ from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.placement.plan import Plan, find_sharing_lanes
 from orbitmesh.protocol.drains import DRAINS_KEY, DeploymentDrainRecord, DrainRecord
 from orbitmesh.protocol.lane_records import (
+    COPY_PREFIX,
     DEPLOYMENT_KEY,
     LAST_EPOCH_KEY,
     DeploymentKeys,
@@ -32,6 +34,7 @@ from orbitmesh.protocol.rollouts import (
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.common.deployment import Deployment
 from orbitmesh.runtime.common.rollouts import MAX_MODEL_COUNT
+from orbitmesh.satellite.weights.manifest import MANIFEST_FILE, decode_manifest
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.interface import StoreClient
 
@@ -41,15 +44,21 @@ _UNLISTED_DIGEST = "unlisted"
 """Stands for any model that a rebuilt or truncated list omits."""
 
 
-async def transfer_operator_records(store: StoreClient, deployment: Deployment) -> None:
-    """Call before DEPLOYMENT_KEY names deployment. Hosts may race. Raises StoreUnavailableError."""
-    request_keys = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, DRAINS_KEY, MODEL_PREFIX)
+async def transfer_operator_records(
+    store: StoreClient, deployment: Deployment, state_path: Path | None = None
+) -> None:
+    """Call before DEPLOYMENT_KEY names deployment. Hosts may race. Raises StoreUnavailableError.
+
+    state_path has the satellites' disks, before their preload.
+    """
+    request_keys = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, DRAINS_KEY, COPY_PREFIX, MODEL_PREFIX)
     nodes, deployment_id = deployment.context.nodes, deployment.get_id()
     prefixes: tuple[str, ...] = ()
     while True:
         (result,) = await store.execute([Transaction(read_prefixes=(*request_keys, *prefixes))])
         payloads, damaged_keys = verify_values(result.values)
-        if ROLLOUT_KEY in damaged_keys and (keys := _get_previous_keys(payloads)).deployment != deployment_id:
+        is_lost = ROLLOUT_KEY in damaged_keys and ROLLOUT_KEY not in payloads
+        if is_lost and (keys := _get_previous_keys(payloads)).deployment != deployment_id:
             records, models = keys.decode_records(payloads).values(), decode_models(payloads, damaged_keys)
             payloads[ROLLOUT_KEY] = msgspec.msgpack.encode(rebuild_rollout(keys.deployment, records, models))
         if prefixes != (required_prefixes := _list_required_prefixes(payloads, deployment_id)):
@@ -57,7 +66,7 @@ async def transfer_operator_records(store: StoreClient, deployment: Deployment) 
         elif DRAINS_KEY not in result.values and (drains := convert_released_drains(payloads, nodes)):
             await store.execute([Transaction(conditions={DRAINS_KEY: None}, writes=drains)])
         elif decode_rollout(payloads.get(ROLLOUT_KEY)).deployment not in ("", deployment_id):
-            await store.execute([_create_rollout_transfer(result.values, payloads, deployment)])
+            await store.execute([_create_rollout_transfer(result.values, payloads, deployment, state_path)])
         else:
             return
 
@@ -80,21 +89,27 @@ def decode_snapshot(payloads: Mapping[str, bytes]) -> RolloutSnapshot:
     return RolloutSnapshot(rollout, {lane: record.plan.model for lane, record in records.items()})
 
 
-def transfer_snapshot(snapshot: RolloutSnapshot, deployment: Deployment) -> RolloutSnapshot:
+def transfer_snapshot(
+    snapshot: RolloutSnapshot, deployment: Deployment, state_path: Path | None = None
+) -> RolloutSnapshot:
     """Return the rollout and the lanes' models with which deployment starts."""
     rollout = snapshot.rollout
     if rollout.deployment in ("", deployment.get_id()):
         return snapshot
     weights_digest = deployment.checkpoint.identity.weights_digest
-    if not has_first_model(rollout, weights_digest):
+    is_ambiguous = has_first_model(rollout, weights_digest) and any(
+        has_first_model(rollout, digest) for digest in {*rollout.models, _UNLISTED_DIGEST} - {weights_digest}
+    )
+    saved_digests = _read_first_model_digests(state_path, rollout) if is_ambiguous and state_path else set()
+    if not has_first_model(rollout, weights_digest) or (
+        saved_digests and deployment.checkpoint.digest not in saved_digests
+    ):
         logger.warning(
             "--model differs from that of the last rollout; serving %s on all lanes",
             deployment.checkpoint.config.name,
         )
         return RolloutSnapshot(Rollout(models=rollout.models), {})
-    if any(
-        has_first_model(rollout, digest) for digest in {*rollout.models, _UNLISTED_DIGEST} - {weights_digest}
-    ):
+    if is_ambiguous and not saved_digests:
         logger.warning(
             "the rollout record of an earlier release cannot show whether --model has changed, so its last "
             "rollout continues; if %s should serve instead, run `orbitmesh deploy` with that --model",
@@ -116,6 +131,17 @@ def has_first_model(rollout: Rollout, weights_digest: str) -> bool:
         return weights_digest == candidates[-1]
     is_incomplete = not candidates or len(rollout.models) >= MAX_MODEL_COUNT  # Rebuilt or truncated.
     return weights_digest not in lane_models if is_incomplete else weights_digest in candidates
+
+
+def _read_first_model_digests(state_path: Path, rollout: Rollout) -> set[str]:
+    """Return the Checkpoint.digest of each --model under which a satellite held a model of rollout."""
+    deployed_models = {rollout.model, rollout.previous_model} - {FIRST_MODEL}
+    manifests = (decode_manifest(path.read_bytes()) for path in state_path.glob(f"*/{MANIFEST_FILE}"))
+    return {
+        manifest.model_digest
+        for manifest in manifests
+        if manifest and any(plan.model in deployed_models for plan in manifest.plans)
+    }
 
 
 def _get_previous_keys(payloads: Mapping[str, bytes]) -> DeploymentKeys:
@@ -143,12 +169,15 @@ def _can_continue_rollout(snapshot: RolloutSnapshot, plan: Plan) -> bool:
 
 
 def _create_rollout_transfer(
-    values: Mapping[str, bytes], payloads: Mapping[str, bytes], deployment: Deployment
+    values: Mapping[str, bytes],
+    payloads: Mapping[str, bytes],
+    deployment: Deployment,
+    state_path: Path | None,
 ) -> Transaction:
     """Only the deployment that ROLLOUT_KEY names keeps plans with another model than FIRST_MODEL."""
     previous, keys = decode_snapshot(payloads), DeploymentKeys(deployment.get_id())
     previous_keys = DeploymentKeys(previous.rollout.deployment)
-    snapshot = transfer_snapshot(previous, deployment)
+    snapshot = transfer_snapshot(previous, deployment, state_path)
     epochs = [record.plan.epoch for record in previous_keys.decode_records(payloads).values()]
     epoch = max([int(payloads.get(LAST_EPOCH_KEY, 0)), *epochs]) + 1
     plan = assign_epoch(snapshot.assign_models(deployment.initial_plan), epoch)
