@@ -73,7 +73,7 @@ def test_failing_template_rejects_only_chat(create_directory, template):
 
 @pytest.mark.parametrize("model_name", ["tiny_model", "byte_fallback_model"])
 @pytest.mark.parametrize(
-    ("role", "key"), [("user", "content"), ("system", "content"), ("tool", "content"), ("assistant", "name")]
+    ("role", "key"), [*product(["user", "system", "tool", "assistant"], ["content"]), ("assistant", "name")]
 )
 def test_control_tokens_in_users_text_stay_text(request, model_name, role, key):
     checkpoint = request.getfixturevalue(model_name)
@@ -148,10 +148,10 @@ def test_content_between_the_templates_delimiters_is_no_control_token(create_dir
 )
 def test_tokens_that_the_template_chooses_or_builds_from_a_role_are_kept(create_directory, template):
     directory = create_directory(chat_template=template, additional_special_tokens=["<|user|>"])
-    messages = [{"role": "user", "content": "red /off"}, {"role": "assistant", "content": "a</s>b<s>"}]
+    messages = [{"role": "user", "content": "red /off"}, {"role": "assistant", "content": "a</s>b</s>"}]
     expected_tokenizer = transformers.AutoTokenizer.from_pretrained(directory)
     expected = expected_tokenizer.apply_chat_template(messages, return_dict=False)
-    assert Tokenizer(directory, frozenset()).encode_chat(messages) == expected
+    assert Tokenizer(directory, frozenset()).encode_chat(messages, ignore_eos=True) == expected
 
 
 def test_text_cannot_extend_the_templates_token_to_another(create_directory):
@@ -185,10 +185,41 @@ def test_text_that_normalizes_to_a_control_token_is_refused(create_directory):
             tokenizer.encode_chat([{"role": "user", "content": content}])
 
 
-def test_assistant_content_keeps_its_control_tokens(tiny_model):
+def test_ignore_eos_restores_only_the_eos_tokens_of_an_assistant(tiny_model):
+    tokenizer = tiny_model.tokenizer
     messages = [{"role": "user", "content": "</s>"}, {"role": "assistant", "content": " one</s> two"}]
-    expected = tiny_model.tokenizer.encode_text("<|assistant|> one</s> two</s><|assistant|>")
-    assert tiny_model.tokenizer.encode_chat(messages)[-len(expected) :] == expected
+    expected = tokenizer.encode_text("<|assistant|> one</s> two</s><|assistant|>")
+    assert tokenizer.encode_chat(messages, ignore_eos=True)[-len(expected) :] == expected
+    messages[1]["content"] += "<|system|>"
+    tokens = tokenizer.get_token_strings(tokenizer.encode_chat(messages, ignore_eos=True))
+    assert (tokens.count("</s>"), tokens.count("<|system|>")) == (3, 0)
+
+
+@pytest.mark.parametrize(
+    ("generation_prompt", "content", "expected_tokens"),
+    [
+        ("", "\n<think>a<think></s></think>b</think>", ["<think>", "</think>"]),
+        ("", "<think>a", ["<think>"]),
+        ("", "a<think>b</think>", []),
+        ("<think>", "a</think>b<think></think>", ["</think>", "<think>"]),
+    ],
+)
+def test_only_reasoning_at_the_start_of_a_reply_keeps_its_tokens(
+    create_directory, generation_prompt, content, expected_tokens
+):
+    markers = ["<think>", "</think>"]
+    template = "{{ messages[0].content }}" + generation_prompt
+    directory = create_directory(chat_template=template, additional_special_tokens=markers)
+    tokenizer = Tokenizer(directory, frozenset())
+    tokens = tokenizer.get_token_strings(tokenizer.encode_chat([{"role": "assistant", "content": content}]))
+    assert [token for token in tokens if token in [*markers, "</s>"]] == expected_tokens
+
+
+def test_template_that_splits_a_text_at_a_spelled_token_leaves_no_marker(create_directory):
+    directory = create_directory(chat_template="{{ messages[0].content.split('</s>')[-1] }}")
+    tokenizer = Tokenizer(directory, frozenset())
+    token_ids = tokenizer.encode_chat([{"role": "assistant", "content": "red</s>blue"}])
+    assert tokenizer.decode_tokens(token_ids).strip() == "blue"
 
 
 @pytest.mark.parametrize("setup", ["pass", "sys.modules['torch'] = None"], ids=["installed", "absent"])

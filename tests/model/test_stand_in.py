@@ -70,7 +70,7 @@ def test_replies_reencode_to_the_same_ids_also_in_the_next_turn(stand_in, turns)
             {"role": "assistant", "content": text},
             {"role": "user", "content": "Continue."},
         ]
-        assert tokenizer.encode_chat(messages)[: len(prompt + reply)] == prompt + reply
+        assert tokenizer.encode_chat(messages, ignore_eos=True)[: len(prompt + reply)] == prompt + reply
 
 
 @pytest.mark.parametrize("layer", [0, 15, 31])

@@ -117,7 +117,7 @@ def add_schema_instructions(
 ) -> None:
     """Show the model a schema that has annotations, which its grammar lacks.
 
-    A new system message would replace the template's default one, and an assistant's can hold control tokens.
+    A new system message would replace the template's default one.
     """
     if not (response_format and response_format.type == "json_schema" and response_format.json_schema):
         return

@@ -83,6 +83,7 @@ class PromptEncoder:
                 ),
                 continue_final_message=options.continue_final_message,
                 add_special_tokens=bool(options.add_special_tokens),
+                ignore_eos=options.ignore_eos,
             )
         except UsageError as error:
             raise ApiError("invalid_value", str(error), "messages") from None

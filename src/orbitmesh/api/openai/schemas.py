@@ -212,6 +212,7 @@ class PromptOptions(msgspec.Struct, kw_only=True):
     reasoning: ReasoningOptions = ReasoningOptions()
     """The spelling of /v1/responses. Its effort takes precedence over reasoning_effort."""
     truncation: Truncation = "disabled"
+    ignore_eos: bool = False
 
 
 class GenerationBody(PromptOptions, kw_only=True):
@@ -222,7 +223,6 @@ class GenerationBody(PromptOptions, kw_only=True):
     """0 requires echo."""
     max_completion_tokens: PositiveInteger | None = None
     stop: StopString | Annotated[list[StopString], Meta(max_length=limits.MAX_STOP_COUNT)] = ""
-    ignore_eos: bool = False
     skip_special_tokens: bool | None = None
     """The default is true, unless ignore_eos is set and no grammar applies."""
     return_token_ids: bool = False

@@ -95,7 +95,7 @@ class Conversation:
         return [*self._system_prompt.messages, *self._messages]
 
     def _encode_messages(self) -> list[int]:
-        return self._tokenizer.encode_chat(self._list_messages())
+        return self._tokenizer.encode_chat(self._list_messages(), ignore_eos=True)
 
     def _draw_topic(self) -> None:
         self._topic_rank = draw_zipf_rank(TOPIC_COUNT, self._workload.topic_exponent, self._random)

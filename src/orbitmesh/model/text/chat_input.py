@@ -34,10 +34,7 @@ def create_inert_text(text: str) -> str:
 
 
 def map_user_text(convert_text: Callable[[str], str], chat_input: ChatInput) -> ChatInput:
-    """Convert all strings but roles and an assistant's content, which must re-encode unchanged.
-
-    That includes keys, which users choose in schemas and arguments.
-    """
+    """Convert all strings but roles. That includes keys, which users choose in schemas and arguments."""
 
     def convert_value(value: Any) -> Any:
         if isinstance(value, dict):
@@ -47,12 +44,7 @@ def map_user_text(convert_text: Callable[[str], str], chat_input: ChatInput) -> 
         return convert_text(value) if isinstance(value, str) else value
 
     converted_messages = [
-        {
-            key: value
-            if key == "role" or (message["role"], key) == ("assistant", "content")
-            else convert_value(value)
-            for key, value in message.items()
-        }
+        {key: value if key == "role" else convert_value(value) for key, value in message.items()}
         for message in chat_input.messages
     ]
     variables = {name: convert_value(value) for name, value in chat_input.variables.items()}

@@ -18,7 +18,7 @@ from tokenizers import AddedToken
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.files import report_file_errors
 from orbitmesh.model.text.alternation import render_with_alternation
-from orbitmesh.model.text.call_formats import REASONING_START
+from orbitmesh.model.text.call_formats import REASONING_END, REASONING_PREFIX_CHARACTERS, REASONING_START
 from orbitmesh.model.text.chat_input import ChatInput, create_inert_text, map_user_text
 from orbitmesh.model.text.reasoning_prompt import close_reasoning, create_switch_variables, is_reasoning_off
 from orbitmesh.model.text.token_text import IncrementalDecoder, TokenBytes
@@ -90,14 +90,18 @@ class Tokenizer:
     @cached_property
     def has_reasoning_switch(self) -> bool:
         """Whether the chat template renders another prompt when reasoning is turned off."""
+        return len(set(self._sample_prompts)) > 1
+
+    @cached_property
+    def _sample_prompts(self) -> list[str]:
+        """A chat's prompt with reasoning and without it, or none if the template fails."""
         messages = [{"role": "user", "content": "Hello"}]
         with suppress(Exception):  # encode_chat reports a template's failure.
-            enabled_prompt, disabled_prompt = (
+            return [
                 self._render_template({"add_generation_prompt": True} | variables, messages, ())
                 for variables in map(create_switch_variables, ("high", "none"))
-            )
-            return enabled_prompt != disabled_prompt
-        return False
+            ]
+        return []
 
     def get_settings(self) -> dict[str, object]:
         """Return all that decides a prompt's tokens or a reply's text, from whichever file it was loaded."""
@@ -125,8 +129,9 @@ class Tokenizer:
         add_special_tokens: bool = False,
         tools: Sequence[Any] = (),
         variables: Mapping[str, Any] | None = None,
+        ignore_eos: bool = False,
     ) -> list[int]:
-        """Only the template and an assistant's content can write control tokens. Other text stays text.
+        """A control token that the input spells stays text, with the exceptions of _unmark_reply.
 
         variables go to the template. A false switch among them turns reasoning off, whatever the template.
         """
@@ -141,13 +146,20 @@ class Tokenizer:
             "continue_final_message": continue_final_message,
         }
         try:
-            marked_input = map_user_text(self._mark_text, ChatInput(messages, tools, variables))
-            text = self._render_prompt(options, marked_input)
+            chat_input = ChatInput(list(messages), list(tools), variables)
+            marked_input = map_user_text(self._mark_text, chat_input)
+            turns = [
+                self._unmark_reply(marked, original, ignore_eos)
+                for marked, original in zip(marked_input.messages, messages, strict=True)
+            ]
+            rendered_input = marked_input._replace(messages=turns)
+            text = self._render_prompt(options, rendered_input)
             self._check_control_tokens(options, marked_input)
             if add_generation_prompt and is_reasoning_off(variables):
                 text = close_reasoning(text, self.has_reasoning and not self.has_reasoning_switch)
             text, marked_count = self._marked_pattern.subn(r"\1".join(MARKER_CHARACTERS), text)
-            if not marked_count:
+            # A template that splits a text at a marked token leaves single markers.
+            if not marked_count and rendered_input == chat_input:
                 return self.encode_text(text, add_special_tokens)
             _check_unicode(text)
             token_ids = encode_marked_chat(self._tokenizer, text)
@@ -158,10 +170,33 @@ class Tokenizer:
             raise UsageError(f"the chat template rejects messages: {reason}") from error
         return self._add_special_tokens(token_ids) if add_special_tokens else token_ids
 
+    def _unmark_reply(
+        self, message: Mapping[str, Any], original: Mapping[str, Any], ignore_eos: bool
+    ) -> Mapping[str, Any]:
+        """Restore the control tokens that are notation in an assistant's content, unless original marks them.
+
+        Those are the two around reasoning at its start, and with ignore_eos the EOS tokens, without which
+        the next turn of a benchmark would miss the prefix cache.
+        """
+        if message["role"] != "assistant" or not isinstance(content := original.get("content"), str):
+            return message
+        opens_reasoning = any(prompt.rstrip().endswith(REASONING_START) for prompt in self._sample_prompts)
+        if content.lstrip(REASONING_PREFIX_CHARACTERS).startswith(REASONING_START):
+            counts = {REASONING_START: 1, REASONING_END: 1}
+        else:
+            counts = {REASONING_END: int(opens_reasoning)}
+        if ignore_eos:
+            counts |= {self._control_spellings.get(token_id, ""): -1 for token_id in self.eos_token_ids}
+        text = message["content"]
+        for spelling, count in counts.items():
+            if (marked_spelling := spelling.join(MARKER_CHARACTERS)) not in content:
+                text = text.replace(marked_spelling, spelling, count)
+        return {**message, "content": text}
+
     def mark_reply(self, text: str, token_ids: Sequence[int]) -> str:
         """Return text, a part of the reply token_ids, as an assistant's content for encode_chat.
 
-        A control token that the reply has spelled in ordinary tokens stays text. Raises UsageError.
+        A control token that the reply has spelled in ordinary tokens is never restored. Raises UsageError.
         """
         ordinary_ids = [token_id for token_id in token_ids if token_id not in self._control_spellings]
         has_final_eos = not self.eos_token_ids.isdisjoint(token_ids[-1:])  # It has no text.
@@ -247,13 +282,6 @@ class Tokenizer:
         assembled from inert text, such as "<|" + role + "|>", are the template's own.
         """
         render = partial(self._render_prompt, options, marks_literals=True)
-        messages = [
-            {**message, "content": self._mark_literals(message.get("content"))}
-            if message["role"] == "assistant"
-            else message
-            for message in chat_input.messages
-        ]
-        chat_input = chat_input._replace(messages=messages)
         if counts := self._count_unmarked_tokens(render(chat_input)):
             inert_input = map_user_text(create_inert_text, chat_input)
             with suppress(TemplateError):  # A template that rejects inert text excuses no token.
