@@ -110,3 +110,11 @@ def test_disconnect_suspends_the_stream(site):
     with client.stream("POST", CHAT_PATH, json=create_body(stream=True)):
         assert station.tasks
     wait_until(lambda: not station.tasks)
+
+
+def test_encoded_key_cannot_name_the_choice_of_another_request(site):
+    station, _, client = site
+    headers = {"Idempotency-Key": "s0%0A1", "X-Idempotency-Key-Encoding": "percent"}
+    for url in (CHAT_PATH, station.url + CHAT_PATH):
+        response = client.post(url, json=create_body(), headers=headers)
+        assert_error(response, 400, "invalid_value", "Idempotency-Key")

@@ -63,9 +63,9 @@ class Gateway:
             _check_path(scope)
             async with self._count_request(), scope["state"]["hold_socket"]():
                 request = Request(scope, receive)
-                body = await _read_body(request)
+                relayed = _create_relayed_request(request, await _read_body(request))
                 async with asyncio.TaskGroup() as tasks:
-                    relay = tasks.create_task(self._relay_request(request, body, send))
+                    relay = tasks.create_task(self._relay_request(request, relayed, send))
                     watcher = tasks.create_task(wait_for_disconnect(receive))
                     relay.add_done_callback(lambda _: watcher.cancel())
                     watcher.add_done_callback(lambda _: relay.cancel())
@@ -85,11 +85,8 @@ class Gateway:
         finally:
             self._request_count -= 1
 
-    async def _relay_request(self, request: Request, body: bytes, send: Send) -> None:
-        path, query = request.scope["path"], request.scope["query_string"].decode()
-        target = quote(path) + (query and f"?{query}")
-        relayed = HttpRequest(request.method, target, _create_request_headers(request), body)
-        timeout_s = 0.0 if path == "/health" else self._retry_timeout_s
+    async def _relay_request(self, request: Request, relayed: HttpRequest, send: Send) -> None:
+        timeout_s = 0.0 if request.scope["path"] == "/health" else self._retry_timeout_s
         client = RelayClient(self._stations, self._station, relayed, timeout_s, _log_failure)
         try:
             if isinstance(start := await client.output.get(), HttpReply):
@@ -158,6 +155,12 @@ def _encode_response_headers(headers: Mapping[str, str]) -> list[tuple[bytes, by
         for name, value in headers.items()
         if name.title().startswith(_RESPONSE_HEADERS)
     ]
+
+
+def _create_relayed_request(request: Request, body: bytes) -> HttpRequest:
+    query = request.scope["query_string"].decode()
+    target = quote(request.scope["path"]) + (query and f"?{query}")
+    return HttpRequest(request.method, target, _create_request_headers(request), body)
 
 
 def _create_request_headers(request: Request) -> dict[str, str]:

@@ -43,7 +43,11 @@ def authenticate_request(request: Request) -> str:
 
 
 def get_idempotency_key(request: Request) -> str | None:
+    """The result has no newline. The keys that a station derives for choices and batch lines have one."""
     key = request.headers.get("idempotency-key")
     if key and request.headers.get(KEY_ENCODING_HEADER) == "percent":
-        return unquote(key, encoding="latin-1")  # Starlette's encoding of headers.
+        key = unquote(key, encoding="latin-1")  # Starlette's encoding of headers.
+    if key and "\n" in key:
+        message = "Idempotency-Key decodes to a newline, which no header can hold; remove %0A."
+        raise ApiError("invalid_value", message, "Idempotency-Key")
     return key
