@@ -206,6 +206,26 @@ def test_a_stream_that_6d5362c_saved_keeps_its_reasoning_in_the_content(station,
     assert "completion_tokens_details" not in completion["usage"]
 
 
+def join_logprob_tokens(choices):
+    return "".join(entry["token"] for choice in choices for entry in choice["logprobs"]["content"])
+
+
+@pytest.mark.parametrize("fields", [{"include_reasoning": False}, {"reasoning": {"exclude": True}}])
+@pytest.mark.parametrize(("reasoning", "answer"), [("\n<think>red</think>", "blue"), ("", "\n<thin blue")])
+def test_omitted_reasoning_has_no_logprobs(station, client, fields, reasoning, answer):
+    station.reply_text = reasoning + answer
+    completion = client.post(CHAT_PATH, json=BODY | fields | {"logprobs": True}).json()
+    url = f"{CHAT_PATH}/{completion['id']}"
+    chunks = parse_events(client.get(url + "?stream=true").text)[:-1]
+    for choices in (completion["choices"], [chunk["choices"][0] for chunk in chunks]):
+        assert join_logprob_tokens(choices).strip() == answer.strip() + "</s>"
+    assert parse_events(client.get(url + "?stream=true&starting_after=1").text)[:-1] == chunks[2:]
+    request = station.get_last_request()
+    options = request.options.replace(b'"version":6', b'"version":5')
+    station.saved_streams["s0"].request = replace(request, options=options)
+    assert station.reply_text in join_logprob_tokens(client.get(url).json()["choices"])
+
+
 def is_allowed(station, text):
     config = station.checkpoint.config
     matcher = GrammarMatcher(

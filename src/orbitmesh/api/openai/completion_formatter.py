@@ -41,6 +41,8 @@ class CompletionFormatter(Formatter):
         self._has_logprobs = request.sampling.top_logprob_count is not None
         has_columns = self._has_logprobs and not options.is_chat
         self._columns = CompletionLogprobs(model.tokenizer, request) if has_columns else None
+        self._unsent_tokens: list[Token] = []
+        """Those that may still turn out to be omitted reasoning."""
         self._header = {
             "id": self.completion_id,
             "object": "chat.completion.chunk" if options.is_chat else "text_completion",
@@ -163,8 +165,18 @@ class CompletionFormatter(Formatter):
             if finish_reason == "stop" and self._parser.has_complete_calls:
                 choice["finish_reason"] = "tool_calls"
         if self._has_logprobs:
+            tokens = self._remove_omitted_tokens(tokens)
             entries = [format_chat_logprobs(self._model.tokenizer, token) for token in tokens]
             choice["logprobs"] = {"content": entries, "refusal": None}
+
+    def _remove_omitted_tokens(self, tokens: list[Token]) -> list[Token]:
+        """A stream before version 6 replays the log probabilities of omitted reasoning, as it was sent."""
+        if self._options.includes_reasoning or self._options.version < 6:
+            return tokens
+        parser = self._reasoning_parser
+        tokens = [item for item in self._unsent_tokens + tokens if item.sequence_number >= parser.token_count]
+        self._unsent_tokens = [] if parser.has_reached_answer else tokens
+        return tokens if parser.has_reached_answer else []
 
     def _format_call(self, part: ReplyPart, is_delta: bool) -> dict[str, Any]:
         assert part.call_index is not None

@@ -31,7 +31,7 @@ DONE_EVENT = b"data: [DONE]\n\n"
 class ResponseOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Saved with the request, so that a resume at any station gives the same chunks."""
 
-    version: int = 5
+    version: int = 6
     is_chat: bool = True
     created: int = 0
     include_usage: bool = False

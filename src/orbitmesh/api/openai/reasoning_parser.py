@@ -36,6 +36,11 @@ class ReasoningParser:
         self._held_text = ""
         self._reasoning_texts: list[str] = []
 
+    @property
+    def has_reached_answer(self) -> bool:
+        """Whether token_count is final."""
+        return self._read_text == self._read_answer
+
     def add_token(self, text: str, is_last: bool) -> str:
         """Return the text that the token adds to the answer."""
         self._read_count += 1
