@@ -134,10 +134,14 @@ def test_results_follow_the_order_of_their_calls(directory):
 @pytest.mark.parametrize("kind", TEMPLATES)
 @pytest.mark.parametrize(
     ("calls_by_message", "result_ids", "expected"),
-    [(["a", "b"], "ab", "01"), (["a", "b"], "ba", "10"), (["aba"], "aba", "012"), (["ab"], "xb", "01")],
-    ids=["two messages", "two messages reversed", "repeated id", "wrong id"],
+    [
+        *[(["a", "b"], "ab", "01"), (["a", "b"], "ba", "10"), (["aba"], "aba", "012"), (["ab"], "xb", "01")],
+        *[(["aab"], "baa", "120"), (["ab"], "bx", "10"), (["abc"], "xay", "102")],
+    ],
 )
-def test_results_are_reordered_only_by_unambiguous_ids(directory, calls_by_message, result_ids, expected):
+def test_results_answer_the_calls_with_their_id_and_otherwise_the_rest(
+    directory, calls_by_message, result_ids, expected
+):
     messages = [{"role": "user", "content": "red"}]
     for call_ids in calls_by_message:
         calls = [{"id": call_id, "function": {"name": "f", "arguments": {}}} for call_id in call_ids]
@@ -178,3 +182,11 @@ def test_results_in_several_groups_follow_the_order_of_their_calls(directory, co
                 {"role": "assistant", "content": "blue"} | ({"tool_calls": calls} if calls else {})
             )
     assert "".join(re.findall(r"result-(\w)", render_prompt(directory, messages, []))) == expected
+
+
+@pytest.mark.parametrize("kind", TEMPLATES)
+def test_call_without_a_result_takes_no_other_result(directory):
+    calls = [{"id": item, "function": {"name": f"call-{item}", "arguments": {}}} for item in "abc"]
+    messages = [{"role": "user", "content": "red"}, {"role": "assistant", "content": "", "tool_calls": calls}]
+    messages += [{"role": "tool", "tool_call_id": item, "content": f"result-{item}"} for item in "cb"]
+    assert "".join(re.findall(r"(?:call|result)-(\w)", render_prompt(directory, messages, []))) == "bcabc"

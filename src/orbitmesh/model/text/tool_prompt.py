@@ -5,7 +5,7 @@ import json
 import re
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
-from itertools import groupby
+from itertools import chain, groupby
 from typing import Any
 
 from orbitmesh.model.text.call_formats import CALL_FORMATS, find_call_format_name
@@ -44,7 +44,7 @@ class ToolPrompt:
             count = str(trial).count(_SENTINEL) - str(messages).count(_SENTINEL)
             return count <= 0 or render(trial, template_tools).count(_SENTINEL) >= count
 
-        messages = [messages[index] for index in _find_result_order(messages)]
+        messages = _align_results(messages)
         if self._renders_calls and self.format_name == "mistral":
             messages = [_shorten_ids(message) for message in messages]
         if not (self._renders_calls and is_rendered(messages, "assistant", "tool_calls")):
@@ -91,12 +91,24 @@ def _encode_json(value: Any) -> str:
     return json.dumps(value, ensure_ascii=False)
 
 
-def _find_result_order(messages: Sequence[Message]) -> list[int]:
-    """Return the indices of messages, with results in the order of their calls.
+def _align_results(messages: Sequence[Message]) -> list[Message]:
+    """Put results in the order of their calls, and a message's calls without a result after its others.
 
     Most templates omit the ids of calls and results, so only their positions connect them.
     """
     call_by_result = _match_results(messages)
+    answered_calls = set(call_by_result.values())
+
+    def sort_calls(index: int) -> Message:
+        if not (calls := messages[index].get("tool_calls")):
+            return messages[index]
+        ranks = sorted(range(len(calls)), key=lambda rank: (index, rank) not in answered_calls)
+        return {**messages[index], "tool_calls": [calls[rank] for rank in ranks]}
+
+    return list(map(sort_calls, _find_result_order(messages, call_by_result)))
+
+
+def _find_result_order(messages: Sequence[Message], call_by_result: Mapping[int, _CallPosition]) -> list[int]:
     order: list[int] = []
     for _, indices in _group_messages(messages):
         order += sorted(indices, key=lambda index: call_by_result.get(index, (len(messages), 0)))
@@ -111,34 +123,31 @@ def _find_result_order(messages: Sequence[Message]) -> list[int]:
 
 
 def _match_results(messages: Sequence[Message]) -> dict[int, _CallPosition]:
-    """Return the call of each result by the result's index. Groups with ambiguous ids are omitted."""
+    """Return the call of each result by the result's index.
+
+    Results with one id answer its calls in order. Those with an unknown id answer the turn's other calls.
+    """
     call_by_result: dict[int, _CallPosition] = {}
-    pending_calls: dict[str | None, _CallPosition] = {}
-    has_repeated_id = False
+    pending_calls: dict[str | None, deque[_CallPosition]] = {}
+    turn_start = 0
     for is_result, indices in _group_messages(messages):
         if not is_result:
-            calls = [
-                (call.get("id"), (index, rank))
-                for index in indices
-                for rank, call in enumerate(messages[index].get("tool_calls", ()))
-            ]
-            # Some clients number their ids per turn, so a later turn's call replaces an unanswered one.
-            turn_start = max((index for index in indices if messages[index]["role"] == "user"), default=-1)
-            turn_ids = [call_id for call_id, (index, _) in calls if index > turn_start]
-            has_repeated_id = len(set(turn_ids)) < len(turn_ids)
-            pending_calls.update(calls)
+            for index in indices:
+                turn_start = index if messages[index]["role"] == "user" else turn_start
+                for rank, call in enumerate(messages[index].get("tool_calls", ())):
+                    positions = pending_calls.setdefault(call.get("id"), deque())
+                    # Some clients number their ids per turn or reply, so a call replaces an unanswered one.
+                    if positions and positions[-1][0] < max(turn_start, indices[0]):
+                        positions.clear()
+                    positions.append((index, rank))
             continue
-        result_ids = {index: messages[index].get("tool_call_id") for index in indices}
-        answered_calls = {
-            key: pending_calls.pop(key) for key in set(result_ids.values()) if key in pending_calls
-        }
-        may_have_wrong_id = pending_calls and any(key not in answered_calls for key in result_ids.values())
-        if has_repeated_id or may_have_wrong_id:
+        for index in indices:
+            if positions := pending_calls.get(messages[index].get("tool_call_id"), deque()):
+                call_by_result[index] = positions.popleft()
+        if unmatched_indices := [index for index in indices if index not in call_by_result]:
+            calls = sorted(call for call in chain(*pending_calls.values()) if call[0] >= turn_start)
+            call_by_result.update(zip(unmatched_indices, calls, strict=False))
             pending_calls.clear()
-        else:
-            call_by_result |= {
-                index: answered_calls[key] for index, key in result_ids.items() if key in answered_calls
-            }
     return call_by_result
 
 
