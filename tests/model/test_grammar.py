@@ -177,7 +177,7 @@ def create_nested_schema(depth):
         ({"$ref": "other.json"}, "cannot be enforced"),
         ({"type": "integer", "minimum": 2, "maximum": 1}, "cannot be enforced"),
         ({"patternProperties": {f"^a{index}_b*$": {} for index in range(1500)}}, "s to compile"),
-        ({"type": "integer", "multipleOf": 2**30}, "s to compile"),
+        ({"type": "integer", "multipleOf": 2**30, "minimum": 1, "maximum": 2**40}, "cannot be enforced"),
         ({"properties": {"id": {"enum": [1, 2**53 + 1]}}}, "9007199254740993 in enum would be rounded"),
         ({"const": {"ids": [123456789.12345679]}}, "in const would be rounded"),
         ({"type": "integer", "const": 1e19}, "in const would be rounded"),
@@ -283,6 +283,16 @@ def test_reference_cannot_reach_a_schema_that_is_not_narrowed(tiny_model, contai
     ("schema", "value"),
     [
         *(({"type": "string", "pattern": item}, "a") for item in ("(?!b)a", "(?<=^)a", r"\ba", r"(a)\1?")),
+        *(
+            ({"type": "string", "pattern": item}, "a")
+            for item in (r"^(a(,|$))+$", r"[^\0]", r"\<?a", r"\cJ?")
+        ),
+        ({"type": "array", "items": {"pattern": r"^[^\uD800-\uDFFF]*$"}}, ["a"]),
+        ({"type": "object", "patternProperties": {r"\0?": {}}, "additionalProperties": False}, {"a": 1}),
+        ({"type": "object", "patternProperties": {"^a": {}, "b$": {}}}, {"ab": 1}),
+        *(({"type": "number", "multipleOf": item}, 0) for item in (1 / 3, 1e-30, 2**30, 2**70)),
+        ({"type": "number", "minimum": 1e-300}, 1),
+        ({"type": "string", "required": True}, "a"),
         ({"type": "object", "patternProperties": {"^(?=a)": {}}, "additionalProperties": False}, {"a": 1}),
         ({"type": "number", "minimum": -1.7976931348623157e308, "maximum": 1.7976931348623157e308}, 1.5),
     ],
@@ -347,9 +357,8 @@ def test_dot_matches_a_newline_in_the_scope_of_the_flag_s(tiny_model, pattern, e
         (r"[\s-1]", "-1 "),
         (r"[+\-\s]", "+- "),
         (r"[+-1\s]", "+-1 "),
-        (r"[+-[:digit:]]", "+-1"),
         ("[:digit:]", ":d"),
-        ("[][:digit:]]", "1]"),
+        ("[]1]", "1]"),
     ],
 )
 def test_narrowing_keeps_the_characters_of_a_class(tiny_model, pattern, valid_characters):
@@ -471,3 +480,30 @@ def test_closed_object_keeps_a_key_that_only_required_names(tiny_model):
     )
     texts = ('{"a": 1}', '{"a": 2}', r'{"a": 1, "\u0061": 1}')
     assert [is_accepted(tiny_model, grammar, text) for text in texts] == [True, False, False]
+
+
+@pytest.mark.parametrize(
+    ("keywords", "reason"),
+    [
+        *(({"pattern": item}, "POSIX class") for item in ("[[:digit:]]", "[+-[:^alpha:]]", "[][:digit:]]")),
+        *(({key: 2}, "draft 3") for key in ("divisibleBy", "disallow", "extends")),
+    ],
+)
+def test_keyword_that_validators_read_differently_is_refused(keywords, reason):
+    with pytest.raises(GrammarError, match=reason):
+        create_json_grammar(
+            {"$schema": "http://json-schema.org/draft-03/schema#", "properties": {"a": keywords}}
+        )
+
+
+@pytest.mark.parametrize("pattern", [r"^[^\p{L}]$", r"^\P{L}$"])
+def test_unicode_property_allows_no_code_point_that_a_later_version_can_assign(tiny_model, pattern):
+    grammar = create_json_grammar({"type": "string", "pattern": pattern})
+    assert [text for text in "a1€\U0003d000" if is_accepted(tiny_model, grammar, f'"{text}"')] == ["1", "€"]
+
+
+def test_no_comma_follows_the_last_key_that_a_pattern_matches(tiny_model):
+    schema = {"properties": {"a": {}}, "patternProperties": {"^a$": {}}, "additionalProperties": False}
+    grammar = create_json_grammar(schema)
+    assert is_accepted(tiny_model, grammar, '{"a": "b"}')
+    assert not is_accepted(tiny_model, grammar, '{"a": "b", "a": "b"}')

@@ -112,7 +112,8 @@ def test_idle_child_exits_without_blaming_the_grammar(tiny_model, monkeypatch):
 
 def test_memory_is_limited(tiny_model, monkeypatch):
     monkeypatch.setattr(grammar_process, "MAX_MEMORY_BYTES", 16 * 2**20)
-    arguments = create_arguments(tiny_model, {"type": "integer", "multipleOf": 2**30})
+    grammar = f'start: %json {{"type": "integer", "multipleOf": {2**30}}}'
+    arguments = tiny_model.tokenizer, tiny_model.config.shape.vocabulary_size, grammar
     earlier_children = set(multiprocessing.active_children())
     with closing(GrammarProcess(*arguments, cpu_limit_s=20)) as process:
         (child,) = set(multiprocessing.active_children()) - earlier_children

@@ -262,3 +262,23 @@ def test_replay_of_a_long_string_outlasts_the_fuel_of_the_lexer(tiny_model):
     matcher.compute_mask([])
     allowed_ids = np.flatnonzero(matcher.compute_mask(token_ids))
     assert {tiny_model.tokenizer.get_token_bytes(token_id)[:1] for token_id in allowed_ids} == {b'"'}
+
+
+@pytest.mark.parametrize(
+    ("schema", "valid_texts", "invalid_texts"),
+    [
+        ({"type": "object"}, [r'{"\/\u00e9": ["a\/b", {"c": "\ud83d\ude00"}]}'], [r'{"a": "\ud83d"}']),
+        ({"items": {"minLength": 2, "maxLength": 2}}, [r'["\/\ud83d\ude00", 1]'], [r'["\/"]', r'["\/ab"]']),
+        ({"enum": ["é/", "a"]}, ['"é/"', r'"\u00e9/"', r'"\u00e9\/"', r'"é\/"'], [r'"\u00e9"']),
+        ({"enum": ["é/", "a"], "maxLength": 1}, ['"a"'], ['"é/"', r'"\u00e9/"']),
+    ],
+)
+def test_strings_can_have_the_escapes_of_common_encoders(tiny_model, schema, valid_texts, invalid_texts):
+    grammar = create_json_grammar(schema)
+    texts = valid_texts + invalid_texts
+    assert [text for text in texts if is_accepted(tiny_model, grammar, text)] == valid_texts
+
+
+@pytest.mark.xfail(strict=True, reason="llguidance matches patterns, and has no escaped slash.")
+def test_string_with_a_pattern_can_escape_a_slash(tiny_model):
+    assert is_accepted(tiny_model, create_json_grammar({"type": "string", "pattern": "^a"}), r'"a\/b"')

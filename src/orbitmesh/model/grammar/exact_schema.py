@@ -3,9 +3,12 @@
 import math
 import re
 import reprlib
+from collections.abc import Callable
 from decimal import Decimal
 from typing import Any, Literal
 from urllib.parse import unquote
+
+from orbitmesh.model.grammar.probes import can_compile_pattern
 
 MAX_EXACT_INTEGER = 2**53
 """llguidance converts a schema's numbers to float64."""
@@ -17,7 +20,7 @@ AliasGuard = Literal["none", "short_escapes", "closed_objects"]
 r"""How a listed key is kept from evading its schema: llguidance takes "\u0061" for an unlisted one."""
 
 SCHEMA_MAP_KEYWORDS = frozenset({"properties", "patternProperties", "$defs", "definitions"})
-_INWARD_DIRECTION_BY_BOUND = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
+INWARD_DIRECTION_BY_BOUND = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
 _BOUND_BY_EXCLUSIVE_FLAG = {"exclusiveMinimum": "minimum", "exclusiveMaximum": "maximum"}
 
 _LATEST_DRAFT = 2020
@@ -30,8 +33,12 @@ _FIRST_DRAFT_BY_KEYWORD = {
     **dict.fromkeys(("prefixItems", "$dynamicRef"), 2020),
 }
 """llguidance ignores these keywords without an error if $schema names an earlier draft."""
+_DRAFT_3_KEYWORDS = ("divisibleBy", "disallow", "extends")
+"""Later drafts, and llguidance, take these for annotations."""
 
-_CLASS_ITEM = re.compile(r"\\.|\[:\^?\w+:\]|[^\]\\]", re.DOTALL)
+_POSIX_CLASS = re.compile(r"\[:\^?\w+:\]")
+"""ECMA-262 and Python read its characters literally, and Rust and Go as a class."""
+_CLASS_ITEM = re.compile(rf"\\.|{_POSIX_CLASS.pattern}|[^\]\\]", re.DOTALL)
 # An unclosed class matches too, which keeps the time linear. llguidance then rejects it.
 _CLASS_OR_ESCAPE = re.compile(
     rf"(\[\^?\]?(?:{_CLASS_ITEM.pattern})*\]?|\\[pP](?:\w|\{{[\w =:!^-]*\}}))"
@@ -42,10 +49,12 @@ _CLASS_OR_ESCAPE = re.compile(
 
 Escapes, dots, lookarounds and parentheses match too.
 """
-_NESTED_CLASS = re.compile(r"\\[dDsSwW]|\[:\^?\w+:\]")
+_NESTED_CLASS = re.compile(r"\\[dDsSwW]")
 """The items of a class that llguidance's regex library gets in brackets."""
 _CONTROL_CLASS = r"[\x00-\x07\v\x0e-\x1f\x7f]"
 """The characters that llguidance can write only as a Unicode escape."""
+_UNASSIGNED_SUBTRACTION = r"--\p{Cn}"
+"""A validator with a later Unicode version gives properties to code points that have none here."""
 _PATTERN_ESCAPE = re.compile(r"\\(?:(?:x|u00|U0{6}|[xuU]\{0*(?=\w\w?\}))([0-9a-fA-F]{1,2})|.)")
 """Group 1 is the hexadecimal code of a character below 256."""
 _LOOKAROUND_OR_BACKREFERENCE = re.compile(r"\(\?<?[=!]|\\[1-9bBk]")
@@ -90,8 +99,6 @@ def narrow_schema(
     for key, value in schema.items():
         if problem := _find_problem(schema, key, guard, draft):
             problems.append(problem)
-        elif key in _INWARD_DIRECTION_BY_BOUND and isinstance(value, int | float):
-            result[key] = _narrow_bound(value, _INWARD_DIRECTION_BY_BOUND[key])
         elif key == "pattern" and isinstance(value, str):
             result[key] = _narrow_pattern(value, guard)
         elif key == "patternProperties" and isinstance(value, dict):
@@ -117,6 +124,39 @@ def narrow_schema(
     if extra_schema and isinstance(schemas, list):
         result["allOf"] = [*schemas, extra_schema]
     return result
+
+
+def map_schemas(convert_schema: Callable[[dict[str, Any]], dict[str, Any]], schema: Any) -> Any:
+    """Convert schema, and each value in it that narrow_schema treats as a schema."""
+    if isinstance(schema, list):
+        return [map_schemas(convert_schema, item) for item in schema]
+    if not isinstance(schema, dict):
+        return schema
+    result = dict(convert_schema(schema))
+    for key, value in result.items():
+        if key in SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
+            result[key] = {name: map_schemas(convert_schema, item) for name, item in value.items()}
+        elif key not in ("const", "enum"):
+            result[key] = map_schemas(convert_schema, value)
+    return result
+
+
+def narrow_bounds(schema: dict[str, Any]) -> dict[str, Any]:
+    """For map_schemas, where llguidance and not NumberRules enforces the bounds."""
+    return schema | {
+        key: _narrow_bound(schema[key], direction)
+        for key, direction in INWARD_DIRECTION_BY_BOUND.items()
+        if isinstance(schema.get(key), int | float)
+    }
+
+
+def remove_unsupported_patterns(schema: dict[str, Any]) -> dict[str, Any]:
+    """For map_schemas. llguidance's lenient mode does not cover the errors of a pattern."""
+    pattern, key_patterns = schema.get("pattern"), schema.get("patternProperties")
+    removed_keys = ["pattern"] if isinstance(pattern, str) and not can_compile_pattern(pattern) else []
+    if isinstance(key_patterns, dict) and not all(map(can_compile_pattern, key_patterns)):
+        removed_keys += ["patternProperties", "additionalProperties"]
+    return {key: value for key, value in schema.items() if key not in removed_keys}
 
 
 def _close_object(schema: dict[str, Any]) -> None:
@@ -199,6 +239,8 @@ def _find_problem(schema: dict[str, Any], key: str, guard: AliasGuard, draft: in
     value = schema[key]
     if draft < _FIRST_DRAFT_BY_KEYWORD.get(key, draft):
         return f"$schema names a draft that has no keyword {key}; remove one of them"
+    if (draft <= 3 and key in _DRAFT_3_KEYWORDS) or (key == "required" and isinstance(value, bool)):
+        return f"{key} has the form of draft 3, which is not implemented; use a later draft"
     if key == "prefixItems" and isinstance(schema.get("items"), list):
         return "prefixItems and a list in items both describe the first items; remove one of them"
     if key == "oneOf" and guard == "closed_objects":  # Closing can make overlapping branches appear disjoint.
@@ -207,15 +249,17 @@ def _find_problem(schema: dict[str, Any], key: str, guard: AliasGuard, draft: in
         return "patternProperties beside named keys cannot be enforced with a control character; remove one"
     if key in ("const", "enum") and (numbers := _list_inexact_numbers(value)):
         return f"the number {reprlib.repr(numbers[0])} in {key} would be rounded; use a string"
-    if isinstance(value, int | float) and _INWARD_DIRECTION_BY_BOUND.get(key, 0) * value > MAX_INNER_BOUND:
+    if isinstance(value, int | float) and INWARD_DIRECTION_BY_BOUND.get(key, 0) * value > MAX_INNER_BOUND:
         return f"{key} is {reprlib.repr(value)}, which allows no number of 64 bits; use a string"
     if key in ("pattern", "patternProperties"):
         for pattern in value if isinstance(value, dict) else [value]:
-            classes = (re.sub(r"\\.", "_", item) for item, *_ in _CLASS_OR_ESCAPE.findall(str(pattern)))
+            classes = [re.sub(r"\\.", "_", item) for item, *_ in _CLASS_OR_ESCAPE.findall(str(pattern))]
             if any(re.search("&&|--|~~", item) for item in classes):
                 return f"{key} has {reprlib.repr(pattern)}, with the set operator &&, -- or ~~; escape it"
             if any(_has_empty_class(item) for item, *_ in _CLASS_OR_ESCAPE.findall(str(pattern))):
                 return rf"{key} has {reprlib.repr(pattern)}, with [] or [^]; write \] or [\s\S]"
+            if any(_POSIX_CLASS.search(item, 1) for item in classes):
+                return f"{key} has {reprlib.repr(pattern)}, with a POSIX class; write a range such as 0-9"
             items = (match[0] for match in _CLASS_OR_ESCAPE.finditer(str(pattern)))
             if any(map(_LOOKAROUND_OR_BACKREFERENCE.fullmatch, items)):
                 return f"{key} has {reprlib.repr(pattern)}, with a lookaround or a backreference; remove it"
@@ -282,10 +326,10 @@ def _narrow_pattern(pattern: str, guard: AliasGuard) -> str:
     """The meaning of a dot in each open group."""
 
     def narrow_item(match: re.Match[str]) -> str:
-        if match[1] and match[1].startswith("["):
-            return f"[{_convert_class(match[1])}--{excluded}]"
         if match[1]:
-            return f"[{match[1]}--{excluded}]"
+            text = _convert_class(match[1]) if match[1].startswith("[") else match[1]
+            has_property = not {r"\p", r"\P"}.isdisjoint(_CLASS_ITEM.findall(text))
+            return f"[{text}--{excluded}{_UNASSIGNED_SUBTRACTION * has_property}]"
         if match[2] and has_alternatives:
             return r"[^\s\S]"
         if match[0].startswith("(") and not match[0].endswith(")"):

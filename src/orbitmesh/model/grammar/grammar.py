@@ -4,8 +4,8 @@ A grammar is a string in llguidance's Lark notation. Its mask depends only on th
 any node can continue a constrained stream.
 
 A mask gives the probability of the forbidden tokens to the allowed ones. That must not decide whether a model
-calls a function. So where it can, the grammar has FALLBACK_TOKEN before the alternative without a call. If
-the model's unmasked choice is forbidden there, the mask after FALLBACK_TOKEN applies.
+calls a function or adds a digit. So where it can, the grammar has FALLBACK_TOKEN before the alternative that
+does neither. If the model's unmasked choice is forbidden there, the mask after FALLBACK_TOKEN applies.
 """
 
 import base64
@@ -26,9 +26,11 @@ from orbitmesh.model.grammar.exact_schema import (
     UnsupportedSchemaError,
     choose_alias_guard,
     find_earliest_draft,
+    map_schemas,
     narrow_schema,
+    remove_unsupported_patterns,
 )
-from orbitmesh.model.grammar.schema_rules import SchemaRules, ValueSchema, encode_json
+from orbitmesh.model.grammar.schema_rules import FALLBACK_TOKEN, SchemaRules, ValueSchema, encode_json
 from orbitmesh.model.grammar.token_healing import HEALING_PREFIX
 from orbitmesh.model.text.call_formats import (
     CALL_SEPARATORS,
@@ -48,8 +50,8 @@ MAX_SCHEMA_DEPTH = 24
 """Nested JSON objects and arrays in the text of one schema."""
 MAX_CACHED_STATE_COUNT = 50_000
 """The lexer's states, besides one for each byte that a matcher has replayed."""
-FALLBACK_TOKEN = "<orbitmesh_fallback>"
-"""A special token that only the matcher has. Its id follows the model's, and no reply contains it."""
+MAX_STEP_FUEL = 2_000_000
+"""The lexer's work for one mask. The default is a tenth, which a large multipleOf within bounds exceeds."""
 
 # Forcing would allow only the tokenizer's own split of a literal, which its normalizer can alter.
 _HEADER = '%llguidance {"no_forcing": true}\n'
@@ -214,6 +216,7 @@ class GrammarMatcher:
         byte_count = sum(len(self._tokenizer.get_token_bytes(int(token_id))) for token_id in token_ids)
         limits = LLParserLimits(
             initial_lexer_fuel=defaults.initial_lexer_fuel + defaults.step_lexer_fuel * len(token_ids),
+            step_lexer_fuel=MAX_STEP_FUEL,
             max_lexer_states=MAX_CACHED_STATE_COUNT + byte_count,
             max_grammar_size=50_000,
             verbose_errors=False,
@@ -247,7 +250,7 @@ class GrammarMatcher:
         return self._convert_biases(biases)
 
     def compute_fallback_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_] | None:
-        """Return the part of compute_mask that starts no call, or None unless the model has that choice."""
+        """Return the part of compute_mask that follows FALLBACK_TOKEN, or None if that cannot come next."""
         self._move_to(token_ids)
         if self._matcher.is_stopped() or not self._matcher.validate_tokens([self._fallback_id]):
             return None
@@ -362,6 +365,10 @@ def _create_grammar(
             f"the schemas have {byte_count} bytes without their descriptions, "
             f"and the limit is {MAX_SCHEMA_BYTES}; send fewer or smaller ones"
         )
+    for name, value in arguments.items():
+        if not value.is_strict:  # The limit above bounds the time of this.
+            schema = map_schemas(remove_unsupported_patterns, value.narrowed_schema)
+            arguments[name] = value._replace(narrowed_schema=schema)
     call_rules, reply_rules = SchemaRules(), SchemaRules()
     try:
         calls = " | ".join(
@@ -404,12 +411,12 @@ def _decode_grammar(grammar: str) -> str:
 def _prepare_schema(schema: Schema, is_strict: bool, keeps_required_order: bool) -> ValueSchema:
     _check_depth(schema, MAX_SCHEMA_DEPTH)
     schema = remove_annotations(schema)
-    guard = choose_alias_guard(schema)
+    guard, draft = choose_alias_guard(schema), find_earliest_draft(schema)
     problems: list[str] = []
-    narrowed_schema = narrow_schema(schema, problems, guard, find_earliest_draft(schema))
+    narrowed_schema = narrow_schema(schema, problems, guard, draft)
     if problems and is_strict:
         raise GrammarError(f"the schema cannot be enforced: {problems[0]}")
-    return ValueSchema(narrowed_schema, is_strict, guard == "short_escapes", keeps_required_order)
+    return ValueSchema(narrowed_schema, is_strict, guard == "short_escapes", keeps_required_order, draft)
 
 
 def _check_depth(value: Any, remaining_depth: int) -> None:

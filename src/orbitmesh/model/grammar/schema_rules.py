@@ -1,24 +1,41 @@
 """Lark rules for JSON schemas, with the keys of an object in any order.
 
 llguidance's %json allows only the schema's order. A model that writes a key late then loses it, or gets an
-unlisted key with a similar spelling. So objects, and the arrays, unions and references that lead to them, are
-rules here. Every other value is a %json.
+unlisted key with a similar spelling. It also lacks spellings of numbers and strings. So all of those, and
+arrays, unions and references, are rules here. Every other value is a %json.
 """
 
 import json
 import re
 import reprlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import chain, product
 from typing import Any, NamedTuple
 
 from pydantic_core import SchemaValidator
 
-from orbitmesh.model.grammar.exact_schema import UnsupportedSchemaError, allows_key_aliases
+from orbitmesh.model.grammar.exact_schema import (
+    UnsupportedSchemaError,
+    allows_key_aliases,
+    map_schemas,
+    narrow_bounds,
+)
 from orbitmesh.model.grammar.key_patterns import compile_key_pattern, render_key_terminal
 from orbitmesh.model.grammar.member_rules import Members, render_members
+from orbitmesh.model.grammar.number_rules import NUMERIC_KEYWORDS, NumberRules, has_valid_numbers
+from orbitmesh.model.grammar.probes import may_match_key
 from orbitmesh.model.grammar.schema_references import SchemaReferences
+from orbitmesh.model.grammar.schema_values import (
+    TYPES,
+    intersect_literals,
+    intersect_types,
+    list_types,
+    may_have_value,
+)
+from orbitmesh.model.grammar.string_rules import CHARACTER_RULE, render_escaped_literals, render_free_string
 
+FALLBACK_TOKEN = "<orbitmesh_fallback>"
+"""A special token that only the matcher has. Its id follows the model's, and no reply contains it."""
 MAX_KEY_PATTERN_COUNT = 16
 """The different patterns in one grammar that are matched against listed keys. Each is compiled here."""
 MAX_VISITED_BYTES = 2**20
@@ -33,18 +50,9 @@ _HEADER_RULES = [
     '%llguidance {"ignore_once": true}',
     f"%ignore /{_WHITESPACE_PATTERN}/",
     r'KEY: /"([^"\\\x00-\x1f\x7f]|\\["\\bfnrt])*"/',
+    CHARACTER_RULE,
 ]
 
-_TYPE_BY_CLASS: dict[type, str] = {
-    type(None): "null",
-    bool: "boolean",
-    int: "integer",
-    float: "number",
-    str: "string",
-    list: "array",
-    dict: "object",
-}
-_TYPES = list(_TYPE_BY_CLASS.values())
 _UNION_KEYWORDS = ("anyOf", "oneOf")
 _CONTAINER_TYPE_BY_KEYWORD: dict[str, type | tuple[type, ...]] = {
     "type": (str, list),
@@ -62,6 +70,8 @@ _CONTAINER_TYPE_BY_KEYWORD: dict[str, type | tuple[type, ...]] = {
 }
 """The keywords that the rules enforce, and the Python types of their values."""
 _DOCUMENT_KEYWORDS = frozenset({"$defs", "definitions", "$schema", "$id", "id", "$anchor"})
+_SCALAR_KEYWORDS = frozenset({"type", "const", "enum", "minLength", "maxLength", *NUMERIC_KEYWORDS})
+"""The keywords that terminals enforce."""
 
 
 class ValueSchema(NamedTuple):
@@ -70,6 +80,7 @@ class ValueSchema(NamedTuple):
     """Whether a keyword that llguidance does not implement is an error."""
     needs_short_escapes: bool
     keeps_required_order: bool
+    draft: int
 
 
 class _NoValueError(Exception):
@@ -82,17 +93,21 @@ class SchemaRules:
     def __init__(self) -> None:
         self._rules: list[str] = []
         self._name_by_leaf: dict[str, str] = {}
+        self._name_by_terminal: dict[str, str] = {}
         self._matcher_by_pattern: dict[str, SchemaValidator] = {}
+        self._has_key_by_terminal: dict[str, bool] = {}
         self._visited_bytes = 0
         # The following describe the schema that add_schema is reading.
-        self._value = ValueSchema({}, False, False, False)
+        self._value = ValueSchema({}, False, False, False, 0)
         self._references = SchemaReferences({})
         self._name_by_subschemas: dict[str, str] = {}
         self._needs_validation = False
 
     def render_grammar(self, start: str) -> str:
         leaves = [f"{name}: %json {leaf}" for leaf, name in self._name_by_leaf.items()]
-        return "\n".join(["%lark {", *_HEADER_RULES, f"start: {start}", *self._rules, *leaves, "}"])
+        terminals = [f"{name}: {terminal}" for terminal, name in self._name_by_terminal.items()]
+        rules = [f"start: {start}", *self._rules, *leaves, *terminals]
+        return "\n".join(["%lark {", *_HEADER_RULES, *rules, "}"])
 
     def add_schema(self, value: ValueSchema) -> str:
         """Return the expression that matches the schema's values.
@@ -100,7 +115,9 @@ class SchemaRules:
         Raise UnsupportedSchemaError if it is strict, and one %json could lose a key that is written late.
         """
         schema = value.narrowed_schema
-        self._value, self._name_by_subschemas, self._needs_validation = value, {}, False
+        self._value, self._needs_validation = value, False
+        # Only the rule for any value means the same in every schema.
+        self._name_by_subschemas = {text: name for text, name in self._name_by_subschemas.items() if not text}
         try:
             name = self._try_rules(self._add_root)
         except UnsupportedSchemaError:
@@ -111,8 +128,15 @@ class SchemaRules:
             name, self._needs_validation = self._add_leaf({"type": "object"}), True
         if name is None:
             return self._add_leaf(schema)  # Its compilation reports the contradiction.
-        # The second alternative adds no value. Its compilation raises the errors of other keywords.
-        return f"({name} | {self._add_leaf(schema)})" if self._needs_validation else name
+        return (
+            f"({name} | {self._add_validation(self._add_leaf(schema))})" if self._needs_validation else name
+        )
+
+    def _add_validation(self, leaf: str) -> str:
+        """Return an alternative that matches nothing, but whose compilation raises the errors of leaf."""
+        name = f"x{len(self._rules)}"
+        self._rules.append(f"{name}::_ : {leaf} %if not(true)")
+        return f"{name}::0"
 
     def _add_root(self) -> str:
         try:
@@ -147,12 +171,47 @@ class SchemaRules:
             options["json_allowed_escapes"] = _SHORT_ESCAPES
         else:
             options["json_allow_general_unicode_escapes"] = True
-        leaf = encode_json(schema | {"x-guidance": options})
+        leaf = encode_json(map_schemas(narrow_bounds, schema) | {"x-guidance": options})
         return self._name_by_leaf.setdefault(leaf, f"j{len(self._name_by_leaf)}")
+
+    def _add_unexpanded_value(self, schemas: list[dict[str, Any]]) -> str:
+        """Return the expression for the values of schemas. Numbers and most strings get terminals."""
+        if not all(map(_has_readable_scalars, schemas)):
+            return self._add_intersection_leaf(schemas)
+        value, types, literals = self._value, intersect_types(schemas), intersect_literals(schemas)
+        schemas, numeric_schemas = [_omit_keywords(schema, NUMERIC_KEYWORDS) for schema in schemas], schemas
+        has_other_keywords = any(schema.keys() - {"type", "const", "enum"} for schema in schemas)
+        alternatives = []
+        if "integer" in types:
+            rules = NumberRules(self._add_terminal, "number" not in types, value.is_strict, value.draft)
+            if number := rules.add_numbers(numeric_schemas, literals):
+                alternatives.append(f"{number} {FALLBACK_TOKEN}?")
+        if "string" in types and (string := render_free_string(schemas)) is not None:
+            types.remove("string")
+            alternatives += [self._add_terminal(string)] if string else []
+        if (
+            "string" in types
+            and not has_other_keywords
+            and (escaped := render_escaped_literals(literals or ()))
+        ):
+            alternatives.append(self._add_terminal(escaped))
+        other_types = {"type": [name for name in types if name not in ("integer", "number")]}
+        # Other keywords can exclude every other literal, and llguidance refuses a %json without a value.
+        leaves = numeric_schemas if literals and has_other_keywords else [*schemas, other_types]
+        if leaf := self._try_rules(self._add_intersection_leaf, leaves):
+            alternatives.append(leaf)
+        elif not alternatives:
+            raise _NoValueError
+        elif value.is_strict and any(schema.keys() - _SCALAR_KEYWORDS for schema in schemas):
+            alternatives.append(self._add_validation(self._add_intersection_leaf(schemas)))
+        return f"({' | '.join(alternatives)})"
+
+    def _add_terminal(self, terminal: str) -> str:
+        return self._name_by_terminal.setdefault(terminal, f"T{len(self._name_by_terminal)}")
 
     def _add_intersection_leaf(self, schemas: list[dict[str, Any]]) -> str:
         schema = {"allOf": schemas} if len(schemas) > 1 else next(iter(schemas), {})
-        if not _may_have_value(schemas):  # llguidance compiles it only as an optional part of one %json.
+        if not may_have_value(schemas):  # llguidance compiles it only as an optional part of one %json.
             raise _NoValueError
         if _has_reference(schema):  # Alone, it would lack the definitions.
             raise UnsupportedSchemaError(
@@ -168,16 +227,33 @@ class SchemaRules:
         if text in self._name_by_subschemas:
             return self._name_by_subschemas[text]
         union = next((part for part in parts if not part.keys().isdisjoint(_UNION_KEYWORDS)), None)
-        may_list_keys = re.search(r'"(properties|\$ref)":', text)
-        needs_rule = (may_list_keys or len(parts) > 1) if union else may_list_keys
-        if not (needs_rule and (union or all(map(_is_expandable, parts)))):
+        if not (union or all(map(_is_expandable, parts))):
+            return self._add_unexpanded_value(parts)
+        if re.search(r'"(properties|\$ref)":', text) or (union and len(parts) > 1):
+            return self._add_rule(text, parts, union)
+        if not union and {"object", "array"}.isdisjoint(intersect_types(parts)):
+            return self._add_unexpanded_value(parts)
+        # Without listed keys and references, a %json can both replace the rule and validate it.
+        needed_validation, self._needs_validation = self._needs_validation, False
+        try:
+            if (name := self._try_rules(self._add_rule, text, parts or [{}], union)) is None:
+                raise _NoValueError
+            if self._needs_validation:
+                return f"({name} | {self._add_validation(self._add_intersection_leaf(parts))})"
+            return name
+        except UnsupportedSchemaError:
             return self._add_intersection_leaf(parts)
+        finally:
+            self._needs_validation = needed_validation
+
+    def _add_rule(self, text: str, parts: list[dict[str, Any]], union: dict[str, Any] | None) -> str:
         index = len(self._rules)
         name = self._name_by_subschemas[text] = f"v{index}"
         self._rules.append("")  # Reserves the name, to which a recursive schema refers.
         if union is None:
             alternatives = self._list_type_alternatives(name, parts)
             keywords = {keyword for part in parts for keyword in part} - _CONTAINER_TYPE_BY_KEYWORD.keys()
+            keywords -= _SCALAR_KEYWORDS
         else:
             ((keyword, options),) = union.items()
             other_parts = [part for part in parts if part is not union]
@@ -227,7 +303,7 @@ class SchemaRules:
         return target
 
     def _list_type_alternatives(self, name: str, parts: list[dict[str, Any]]) -> list[str | None]:
-        types = _intersect_types(parts)
+        types = intersect_types(parts)
         alternatives = []
         if "object" in types:
             alternatives.append(self._try_rules(self._render_object, name, parts))
@@ -238,12 +314,12 @@ class SchemaRules:
                 {
                     key: value
                     for key, value in part.items()
-                    if key not in _CONTAINER_TYPE_BY_KEYWORD and not _has_reference(value)
+                    if (key == "type" or key not in _CONTAINER_TYPE_BY_KEYWORD) and not _has_reference(value)
                 }
                 for part in parts
             ]
             leaves = [{"type": scalar_types}, *filter(None, scalar_parts)]
-            alternatives.append(self._add_intersection_leaf(leaves))
+            alternatives.append(self._try_rules(self._add_unexpanded_value, leaves))
         return alternatives
 
     def _render_array(self, name: str, parts: list[dict[str, Any]]) -> str:
@@ -308,12 +384,19 @@ class SchemaRules:
             self._matcher_by_pattern[pattern] = compile_key_pattern(pattern)
         return self._matcher_by_pattern[pattern].isinstance_python(key)
 
+    def _may_match_key(self, terminal: str) -> bool:
+        results = self._has_key_by_terminal
+        if terminal not in results and len(results) < MAX_KEY_PATTERN_COUNT:
+            results[terminal] = may_match_key(terminal)
+        return results.get(terminal, True)
+
     def _list_unlisted_members(
         self, name: str, parts: list[dict[str, Any]], keys: list[str]
     ) -> Iterator[str]:
         """In each of parts, an unlisted key matches one pattern or none."""
         # The compilation of the whole schema refuses patterns that overlap.
-        self._needs_validation |= any(len(_get_key_patterns(part)) > 1 for part in parts)
+        has_many_patterns = any(len(_get_key_patterns(part)) > 1 for part in parts)
+        self._needs_validation |= self._value.is_strict and has_many_patterns
         choices = [
             [
                 *(([pattern], [], schema) for pattern, schema in _get_key_patterns(part).items()),
@@ -331,10 +414,14 @@ class SchemaRules:
                 excluded or any(self._matches_key(included[0], key) for key in keys)
             ):
                 terminal = self._add_leaf({"type": "string", "pattern": included[0]})  # It allows escapes.
+            elif not (included or excluded or keys):
+                terminal = self._add_unexpanded_value([{"type": "string"}])
             else:
                 terminal = f"{name.upper()}_{index}"
                 text = render_key_terminal(included, excluded) if included or excluded else "KEY"
                 exclusion = f" & ~({' | '.join(map(_render_key, keys))})" if keys else ""
+                if (included or excluded) and not self._may_match_key(text + exclusion):
+                    continue  # No key could follow a comma.
                 self._rules.append(f"{terminal}: {text}{exclusion}")
             yield f'{terminal} ":" {value}'
 
@@ -391,37 +478,15 @@ def _is_expandable(schema: dict[str, Any]) -> bool:
         )
         and all(schema.get(key, 0) >= 0 for key, kind in _CONTAINER_TYPE_BY_KEYWORD.items() if kind is int)
         and all(isinstance(key, str) for key in schema.get("required", ()))
-        and all(item in _TYPES for item in _list_types(schema))
+        and all(item in TYPES for item in list_types(schema))
     )
 
 
-def _may_have_value(schemas: list[dict[str, Any]]) -> bool:
-    """Return False if the keywords type, const and enum of schemas contradict each other."""
-    types = _intersect_types(schemas)
-    value_lists = [[schema["const"]] for schema in schemas if "const" in schema]
-    value_lists += [schema["enum"] for schema in schemas if isinstance(schema.get("enum"), list)]
-    value_lists = json.loads(encode_json(value_lists), parse_float=_parse_number)
-    text_sets = [
-        {json.dumps(value, sort_keys=True) for value in values if _TYPE_BY_CLASS[type(value)] in types}
-        for values in value_lists
-    ]
-    return bool(set.intersection(*text_sets) if text_sets else types)
+def _omit_keywords(schema: dict[str, Any], keywords: Collection[str]) -> dict[str, Any]:
+    return {key: value for key, value in schema.items() if key not in keywords}
 
 
-def _parse_number(text: str) -> float:
-    """JSON Schema does not distinguish 1.0 from 1."""
-    number = float(text)
-    return int(number) if number.is_integer() else number
-
-
-def _intersect_types(schemas: list[dict[str, Any]]) -> list[str]:
-    return [name for name in _TYPES if all(_allows_type(schema, name) for schema in schemas)]
-
-
-def _list_types(schema: dict[str, Any]) -> Sequence[Any]:
-    types = schema.get("type", _TYPES)
-    return types if isinstance(types, list) else [types]
-
-
-def _allows_type(schema: dict[str, Any], name: str) -> bool:
-    return name in _list_types(schema) or (name == "integer" and "number" in _list_types(schema))
+def _has_readable_scalars(schema: dict[str, Any]) -> bool:
+    """llguidance reports a malformed keyword."""
+    has_valid_types = all(item in TYPES for item in list_types(schema))
+    return has_valid_types and isinstance(schema.get("enum", []), list) and has_valid_numbers(schema)
