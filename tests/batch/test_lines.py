@@ -8,8 +8,10 @@ import pytest
 
 from orbitmesh.api.batch.lines import InputParser
 from orbitmesh.api.limits import MAX_BODY_BYTES
+from tests.batch.test_runs import count_saved_tokens
 from tests.support.api_requests import MESSAGES
 from tests.support.batches import COMPLETIONS_URL, encode_line, read_results, submit_batch, wait_for_end
+from tests.support.cluster import wait_until
 
 BODY_BY_URL = {
     "/v1/chat/completions": {"messages": MESSAGES, "max_tokens": 5, "n": 2},
@@ -89,6 +91,30 @@ def test_line_gets_no_other_model_than_the_listed_one_that_it_names(stations, cl
     assert [result["custom_id"] for result in read_results(client, batch.output_file_id)] == ["gpt-4o"]
     (result,) = read_results(client, batch.error_file_id)
     assert (result["custom_id"], result["error"]["code"]) == (name, "model_changed")
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_suspended_line_starts_again_unless_it_names_the_retired_model(stations, client, is_named):
+    for station in stations:
+        station.token_time_s = 10**6
+    body = {
+        "model": client.models.list().data[0].id if is_named else "gpt-4o",
+        "prompt": "a",
+        "max_tokens": 3,
+    }
+    batch = submit_batch(client, encode_line("0", body))
+    wait_until(lambda: count_saved_tokens(stations) == 1)
+    for station in stations:
+        station.token_time_s, models = 0.2, station.models
+        models.find_model_name, models.list_names = lambda _: "next", lambda: ["next"]
+        models.choose_model, models.is_served = lambda _: "next", "next".__eq__
+        station.fail_generations("overloaded")
+    batch = wait_for_end(client, batch.id)
+    if is_named:
+        assert read_results(client, batch.error_file_id)[0]["error"]["code"] == "model_changed"
+    else:
+        assert read_results(client, batch.output_file_id)[0]["response"]["body"]["model"] == "next"
+    assert count_saved_tokens(stations) == 1 + batch.usage.output_tokens == (1 if is_named else 4)
 
 
 def test_station_that_has_not_read_its_models_creates_no_batch(stations, client):

@@ -149,7 +149,7 @@ class Generator:
         listener: GenerationListener,
         admission: Admission = Admission.NONE,
     ) -> GenerationBase:
-        self.models.record_request(request.model)
+        self.models.record_request(request)
         generation_type = self._backend_type.generation_type
         prompt_length = len(request.prompt_token_ids)
         recorder = TimelineRecorder(self._environment, stream_id, prompt_length, self.changed_recorders)

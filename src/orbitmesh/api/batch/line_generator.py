@@ -67,17 +67,19 @@ class LineGenerator:
         """Retry until line has a reply or a permanent error. Also return its streams, for release_streams.
 
         is_submitted is set when line has its first turn. Each attempt, at any station, continues one stream.
+        If the model of that stream is gone, the line starts again with another.
         """
         slots, streams = self._waiting_slots[batch.scope], dict[str, StreamRequest]()
-        generation = None
+        generation, restart_count = None, 0
         context = dataclasses.replace(self._context, buffers=_LineBuffers(self._context.buffers))
         while True:
             with ExitStack() as slot:
                 await slots.acquire()
                 slot.callback(slots.release)
                 is_submitted.set()
+                choices = None
                 try:
-                    generation = generation or await self._parse_line(batch, line)
+                    generation = generation or await self._parse_line(batch, line, restart_count)
                     choices = ChoicesResponse(context, batch.scope, self._streams, generation, slot.close)
                     try:
                         body = await choices.read_body()
@@ -86,8 +88,16 @@ class LineGenerator:
                     run_function = self._context.worker.run_function
                     return await run_function(batch.scope, create_success, batch.id, line, body), streams
                 except ApiError as error:
+                    # A new stream of a line that requires a replaced model is refused before it is saved.
+                    can_restart = (
+                        choices
+                        and generation
+                        and (choices.saved_streams or not generation.requests[0].requires_named_model)
+                    )
+                    if error.code == "model_changed" and can_restart:
+                        generation, restart_count = None, restart_count + 1
                     # Hosts reload a changed file of API keys at different times.
-                    if not (error.is_temporary or error.code == "invalid_api_key"):
+                    elif not (error.is_temporary or error.code == "invalid_api_key"):
                         return create_failure(batch.id, line, error), streams
                 except Exception as exception:
                     report = report_exception(exception)
@@ -99,10 +109,11 @@ class LineGenerator:
         for stream_id, request in streams.items():
             self._context.enter_node(self._streams.release_stream, stream_id, request)
 
-    async def _parse_line(self, batch: BatchRecord, line: InputLine) -> Generation:
+    async def _parse_line(self, batch: BatchRecord, line: InputLine, restart_count: int) -> Generation:
         assert isinstance(line.body, bytes)
         # A header cannot hold a newline, so no client's Idempotency-Key equals this one.
-        origin = Origin(batch.scope, f"{batch.id}\n{line.number}")
+        suffix = f" restart {restart_count}" if restart_count else ""
+        origin = Origin(batch.scope, f"{batch.id}\n{line.number}{suffix}")
         deadline = time.monotonic() + limits.PARSE_QUEUE_TIMEOUT_S
         generation, _ = await self._parse(ENDPOINT_BY_URL[batch.url], line.body, origin, deadline)
         requests = [

@@ -9,6 +9,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import ModelLoads, UnreadySatellites
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.protocol.tiers import FLEX_TIER
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.model_loads import ModelLoadTable, get_stream_limit
 from orbitmesh.station.plan_directory import POLL_INTERVAL_S, PlanDirectory
@@ -83,9 +84,12 @@ class ModelChooser:
         """Return the models that a new stream can get, without one that a rollout is about to retire."""
         return list(filter(self.has_open_lane, self._name_selectable_models())) if self.is_loaded else []
 
-    def record_request(self, model: str) -> None:
-        """Call for each new stream and each resume, also if it is refused."""
-        if model != self._directory.rollout.target_model:
+    def record_request(self, request: StreamRequest) -> None:
+        """Call for each new stream and each resume, also if it is refused.
+
+        A flex request can be refused and repeated for as long as other load lasts, so it does not count.
+        """
+        if request.model != self._directory.rollout.target_model and request.tier != FLEX_TIER:
             self._old_model_request_time = self._environment.now
 
     def is_retirement_delayed(self, model: str) -> bool:
