@@ -56,7 +56,8 @@ class SlotAdmission:
         """
         assigned = [stream.requirements for stream in streams if stream.lane]
         counts = count_streams(streams) + self.foreign_counts
-        limit = RecoveryLimit((item for item in assigned if item.ready_holders is None), len(assigned))
+        copying = (item for item in assigned if item.ready_holders is None and not item.prefill_count)
+        limit = RecoveryLimit(copying, len(assigned))
         resumes: list[StreamRequirements] = []
         full_stations, slot_counts = set(), counts.copy()
         shares: dict[ScheduledStream, float] = {}
@@ -69,7 +70,7 @@ class SlotAdmission:
             slot_counts[item.scope, item.tier] += 1
         for stream in sorted(shares, key=lambda item: (item.requirements.tier, shares[item])):
             item = stream.requirements
-            if not limit.may_start(item):
+            if not (item.prefill_count or limit.may_start(item)):
                 resumes.append(item)
                 continue
             if not (item.is_resume or self._may_start_prompt(item, resumes)):
@@ -80,9 +81,10 @@ class SlotAdmission:
                 stream.admission_time = now
                 self._resume_times.remove_key(item.stream_digest)
                 counts[item.scope, item.tier] += 1
-                limit.record_start(item)
                 if item.prefill_count:
                     self._record_backlog(self._backlog.add_prompt(item))
+                else:
+                    limit.record_start(item)
             else:
                 full_stations.add(stream.station)
                 if item.is_resume and self._reaches_cell(stream.station):

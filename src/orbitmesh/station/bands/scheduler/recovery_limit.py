@@ -7,8 +7,9 @@ from orbitmesh.protocol.scheduler_messages import StreamRequirements
 
 RECOVERING_SHARE = 0.04
 MIN_RECOVERY_LIMIT = 16
-"""A stream with output gets a slot, or workers, only while fewer than that share of the streams, or this
-many, rebuild their rows. More would congest the links and hosts until the rebuilds time out and start again.
+"""That share of the streams, or this many, may recompute their rows at once, and as many may copy them to a
+new slot. More would congest the links and hosts until they time out and start again. A stream waits for
+workers in its slot, so that it keeps its turn and delays no copy.
 An API key without a rebuild has twice the limit, so that another key cannot take every turn."""
 
 
