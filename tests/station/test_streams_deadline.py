@@ -336,3 +336,19 @@ def test_second_station_sends_saved_tokens_at_once(cluster, stations, message_de
     cluster.run_for(45)
     assert (second.tokens, second.ending) == (first.tokens, ("length", 200))
     assert max(b - a for a, b in zip(first.token_times, second.token_times, strict=True)) < max_delay_s
+
+
+@pytest.mark.parametrize("slow_index", [None, 1, 2])
+def test_followers_of_a_lost_station_end_with_one_generation(cluster, stations, slow_index):
+    first = stations[0].create_stream(create_request(max_tokens=50))
+    cluster.run_for(1)
+    clients = [station.resume_stream(first.stream_id) for station in stations[1:]]
+    cluster.run_for(1)
+    if slow_index:
+        stations[slow_index].prefill_s = 20
+    stations[0].is_running = False
+    cluster.run_for(4)
+    counts = [sum(not item.is_stopped for item in station.generations) for station in stations]
+    assert sum(counts[1:]) == 1 and not (slow_index and counts[slow_index])
+    cluster.run_for(10)
+    assert [client.ending for client in clients] == [("length", 50)] * 2

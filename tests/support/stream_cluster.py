@@ -187,6 +187,9 @@ class FakeStation:
     def has_limited_request(self, scope):
         return self.is_key_limited
 
+    def hold_admission(self, stream_id, scope):
+        """These stations have no max_streams."""
+
     def has_capacity_shortage(self):
         return self.is_short_of_capacity
 

@@ -85,6 +85,8 @@ class ActiveStream:
         self._decoded_count = 0
         self._has_generated_last_token = False
         self._has_generated_token = False
+        self._has_saved_token = False
+        """Whether the present generation has been the first to save one."""
         self._is_following = False
         self._is_requested = False
         """Another station waits for this one's claim."""
@@ -152,6 +154,7 @@ class ActiveStream:
             self._admission = Admission.NONE
         if release and release.expects_reconnect:
             self._has_reconnected = True
+        self._yield_to_other_generator()
         saved_count = self._services.claims.get_saved_count(self._entries.stream_id)
         has_lost_generator = self._is_following and not self._can_follow()
         if has_lost_generator and error and error.code == _STALLED.code and not self._saved_tokens:
@@ -165,6 +168,17 @@ class ActiveStream:
         elif (saved_count or 0) > len(self._saved_tokens):
             self._load_announced_tokens()
         self._close_if_unused()
+
+    def _yield_to_other_generator(self) -> None:
+        """Of two generations, the one that saves tokens continues. If both do, that of the lower node id."""
+        stations = self._services.claims.list_saving_stations(self._entries.stream_id)
+        if self._generation and any(
+            key < self._environment.node_id or not self._has_saved_token for key in stations
+        ):
+            self._generation.stop()
+            self._discard_generation()
+            self._is_following = True
+            self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
 
     @fail_on_exception
     def check_timeouts(self) -> None:
@@ -271,7 +285,7 @@ class ActiveStream:
 
     def _discard_generation(self) -> None:
         """Return to the saved tokens, from which the next generation continues."""
-        self._generation, self._has_generated_last_token = None, False
+        self._generation, self._has_generated_last_token, self._has_saved_token = None, False, False
         self._unsaved_tokens.clear()
         self._decoder, self._decoded_count = self._services.create_decoder(self._record), 0
 
@@ -448,6 +462,7 @@ class ActiveStream:
             self._update_connections()
             self._close_if_unused()
             if self._generation is not None:
+                self._has_saved_token = True
                 self._services.claims.announce_tokens(
                     self._entries.stream_id, self._saved_values, len(tokens)
                 )

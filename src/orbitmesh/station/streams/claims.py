@@ -27,7 +27,8 @@ MAX_ANNOUNCED_BYTES = 16_000
 class _Claim(NamedTuple):
     saved_count: int | None
     expiry_time: float
-    last_values: Sequence[bytes] = ()
+    last_values: Sequence[bytes] | None = None
+    """Set if the claim's last renewal was a save."""
 
 
 class ClaimTable:
@@ -63,9 +64,13 @@ class ClaimTable:
     def find_saved_values(self, stream_id: str, first_number: int) -> Sequence[bytes]:
         """Return the announced values of the tokens from first_number on, or none if that one is missing."""
         for saved_count, _, values in self._get_claims(stream_id).values():
-            if saved_count and 0 < saved_count - first_number <= len(values):
+            if saved_count and values and 0 < saved_count - first_number <= len(values):
                 return values[first_number - saved_count :]
         return ()
+
+    def list_saving_stations(self, stream_id: str) -> list[int]:
+        """Return the other stations that have just saved a token of the stream."""
+        return [key for key, claim in self._get_claims(stream_id).items() if claim.last_values is not None]
 
     def has_follower(self, stream_id: str) -> bool:
         return any(claim.saved_count is None for claim in self._get_claims(stream_id).values())
