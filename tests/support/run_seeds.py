@@ -27,12 +27,14 @@ from tests.support.cell_faults import CellFaultRun, WorkerFaultRun
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 from tests.support.replica_faults import ReplicaFaultRun
 from tests.support.targeted_faults import list_targeted_overrides, use_targeted_faults
+from tests.support.tier_faults import TierFaultRun
 
 RUN_TYPES = {
     "bands": BandFaultRun,
     "cells": CellFaultRun,
     "lanes": FaultRun,
     "replicas": ReplicaFaultRun,
+    "tiers": TierFaultRun,
     "workers": WorkerFaultRun,
 }
 LAYOUT_SITUATIONS = {"bands": SITUATIONS, "cells": CELL_SITUATIONS, "replicas": REPLICA_SITUATIONS}
@@ -115,7 +117,7 @@ def main() -> int:
     logging.disable(logging.WARNING)
     with TemporaryDirectory() as directory:
         create_run = partial(RUN_TYPES[options.layout], create_checkpoint(Path(directory), 0))
-        if options.layout == "replicas":
+        if options.layout in ("replicas", "tiers"):
             create_run = partial(create_run, next_checkpoint=create_checkpoint(Path(directory), 1))
         # One run loads or compiles the Numba functions, which the forked processes then share.
         create_run(2).find_failure()
