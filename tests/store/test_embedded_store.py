@@ -273,3 +273,10 @@ def test_full_disk_is_logged_once_although_reads_succeed(database_path, run, cap
         run(client.close())
         task.cancel()
     assert caplog.text.count("cannot commit") == 1
+
+
+def test_quota_is_bounded_by_the_disk_also_after_the_directory_has_moved(tmp_path):
+    with closing(SqliteStore(tmp_path / "first" / "store.sqlite")) as store:
+        (tmp_path / "first").rename(tmp_path / "second")
+        (result,) = store.execute([Transaction(bulk_bytes=0)])
+    assert result.succeeded and result.space.quota_bytes <= shutil.disk_usage(tmp_path).total

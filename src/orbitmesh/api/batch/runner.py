@@ -88,10 +88,14 @@ class BatchRunner:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._is_sweep_due.wait(), SWEEP_INTERVAL_S * random.uniform(0.5, 1.0))
             self._is_sweep_due.clear()
-            with _contain_exceptions():
-                await self._services.batches.sweep_batches()
-                await self._services.files.delete_expired_files()
-                await self._services.files.content.delete_orphaned_content()
+            batches, files = self._services.batches, self._services.files
+            for sweep in (
+                batches.sweep_batches,
+                files.delete_expired_files,
+                files.content.delete_orphaned_content,
+            ):
+                with _contain_exceptions():
+                    await sweep()
 
 
 async def _finish_run(run: BatchRun) -> None:

@@ -2,12 +2,12 @@
 
 import fcntl
 import os
-import shutil
 import sqlite3
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from itertools import islice
 from pathlib import Path
+from typing import TextIO
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import StoreSpace, Transaction, TransactionResult
@@ -69,6 +69,7 @@ class SqliteStore:
         self._path = path
         self._resources = ExitStack()
         self._opened_status: os.stat_result | None = None
+        self._lock_file: TextIO | None = None
         try:
             if path != ":memory:":
                 self._lock_database(Path(path))
@@ -89,7 +90,7 @@ class SqliteStore:
                 results = [self._apply_transaction(transaction) for transaction in transactions]
                 if is_changed := self._connection.total_changes != change_count:
                     self._connection.execute("UPDATE version SET revision = ?", (self.revision + 1,))
-        except (sqlite3.Error, OSError) as error:
+        except sqlite3.Error as error:
             raise StoreUnavailableError(f"SQLite failed: {error}") from error
         self.revision += is_changed
         return results
@@ -127,8 +128,9 @@ class SqliteStore:
         self._opened_status = path.stat()
         lock_path = path.with_suffix(".lock")
         lock_path.touch(mode=0o600)
+        self._lock_file = self._resources.enter_context(lock_path.open())
         try:
-            fcntl.flock(self._resources.enter_context(lock_path.open()), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise sqlite3.OperationalError("it is locked by another process") from error
 
@@ -175,8 +177,9 @@ class SqliteStore:
             self._connection.execute(f"PRAGMA {name}").fetchone()[0]
             for name in ("page_size", "page_count", "freelist_count", "max_page_count")
         )
-        if self._opened_status:
-            max_count = min(max_count, page_count + shutil.disk_usage(self._path).free // page_bytes)
+        if self._lock_file:  # The path may no longer exist.
+            disk = os.fstatvfs(self._lock_file.fileno())
+            max_count = min(max_count, page_count + disk.f_bavail * disk.f_frsize // page_bytes)
         return StoreSpace(max_count * page_bytes, (page_count - free_count) * page_bytes)
 
     def _get_value(self, key: str) -> bytes | None:
