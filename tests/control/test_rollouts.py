@@ -16,8 +16,9 @@ from orbitmesh.protocol.holder_messages import HoldRows
 from orbitmesh.protocol.lane_messages import OpenRun
 from orbitmesh.station import plan_directory
 from tests.control.test_drains import set_drained_nodes
+from tests.support.control_cluster import ControlCluster
 from tests.support.mesh_client import MeshConnection, create_token_ids, open_stream, record_messages
-from tests.support.mesh_cluster import SLICED_BANDS, MeshCluster, create_lane, start_mesh
+from tests.support.mesh_cluster import RELIABLE_LINKS, SLICED_BANDS, MeshCluster, create_lane, start_mesh
 
 SMALL_BLOCKS = ("cost_model.expert_size=344", "cost_model.vocabulary_size=8000")
 LANES = ("service.layout=lanes", "board.gflops=7.28", *SMALL_BLOCKS)
@@ -210,6 +211,50 @@ def test_second_rollout_returns_to_the_first_model(tiny_model, next_model):
     wait_for_end(cluster)
     assert list_held_models(cluster) == {FIRST_MODEL}
     replay_stream(cluster, stream).check_reply()
+
+
+def test_refused_flex_resumes_do_not_hold_the_last_lane(tiny_model, next_model):
+    cluster = start_mesh(tiny_model, None, *LANES)
+    stream = open_stream(cluster, create_token_ids(5), 2000, return_trace=False, service_tier="flex")
+    stream.wait_for_tokens(1)
+    cluster.inject("kill", [stream.station], 1)
+    cluster.get_node(cluster.nodes.stations[1])._generator._admission._get_load = lambda: 1.0
+    cluster.deploy_model(next_model)
+    codes = []
+    while get_progress(cluster)["state"] == "running":
+        assert cluster.now < 300
+        attempt = stream.resume(1)
+        attempt.wait_for_end()
+        codes.append(attempt.error.code)
+        cluster.run_for(1)
+    assert codes.count("overloaded") > 3 and codes[-1] == "model_changed"
+
+
+def test_lane_gives_up_a_borrowed_satellite_for_a_rollout(tiny_model, next_model):
+    cluster = start_borrowing_lane(tiny_model, next_model, [16])
+    wait_for_end(cluster)
+    assert cluster.get_record().plan.satellite_blocks.keys() == {8, 9, 17}
+
+
+def test_rollout_names_the_lanes_that_cannot_be_separated(tiny_model, next_model):
+    cluster = start_borrowing_lane(tiny_model, next_model, [8, 16])
+    cluster.run_for(30)
+    assert "lanes 0, 1 share satellites; restore or add" in get_progress(cluster)["waiting_reason"]
+    set_drained_nodes(cluster, [], revision=2)
+    wait_for_end(cluster)
+
+
+def start_borrowing_lane(checkpoint, next_checkpoint, failed_satellites):
+    """Deploy while lane 0 replaces failed_satellites with those of lane 1, as all others are drained."""
+    planes = ("constellation.plane_count=4", "constellation.raan_spread_deg=20")
+    cluster = ControlCluster(checkpoint, [*planes, *RELIABLE_LINKS, *SMALL_BLOCKS])
+    first, second = (plan.satellite_blocks.keys() for plan in cluster.initial_plan)
+    set_drained_nodes(cluster, set(cluster.nodes.satellites) - first - second)
+    cluster.inject("kill", failed_satellites)
+    cluster.wait_for_phase("preparing", 55)
+    cluster.deploy_model(next_checkpoint)
+    cluster.wait_until(lambda: cluster.get_record().plan.satellite_blocks.keys() & second, 120)
+    return cluster
 
 
 def test_lanes_that_share_a_satellite_switch_together(tiny_model, next_model):

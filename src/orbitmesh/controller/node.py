@@ -95,6 +95,7 @@ class Controller:
                 store.assign_epoch,
                 store.drained_nodes,
                 is_rollout_pending,
+                self._rollout.blocked_lanes,
             )
             if records:
                 store.write_records(records)

@@ -31,6 +31,8 @@ class RolloutDriver:
         assign_epoch: Callable[[LanePlan], LanePlan],
     ) -> None:
         self.waiting_reason: str | None = None
+        self.blocked_lanes: set[int] = set()
+        """Those that cannot close together with the lanes that share their satellites."""
         self._fleet = fleet
         self._tracker = tracker
         self._loads = loads
@@ -44,6 +46,7 @@ class RolloutDriver:
     ) -> list[LaneRecord]:
         """Return the records that change now."""
         self.waiting_reason, model = None, rollout.target_model
+        self.blocked_lanes = set()
         closed = [record for record in records.values() if record.phase in ROLLOUT_PHASES]
         if any(record.other_plan and record.other_plan.model != model for record in closed):
             return [self._reverse_switch(record, model) for record in closed]
@@ -67,7 +70,11 @@ class RolloutDriver:
         serving_lanes = {plan.lane for plan in self._list_other_lanes([], self._unready_satellites)}
         for lane in sorted(pending_lanes, key=lambda lane: (lane in serving_lanes, lane)):
             group = find_sharing_lanes(plans, self._records[lane].plan)
-            if reason := self._find_migration(group) or self._find_service_loss(group):
+            if (service_loss := self._find_service_loss(group)) and len(group) > 1:
+                self.blocked_lanes.add(lane)
+                lanes = ", ".join(map(str, sorted(plan.lane for plan in group)))
+                service_loss += f", because lanes {lanes} share satellites; restore or add a satellite"
+            if reason := self._find_migration(group) or service_loss:
                 self.waiting_reason = self.waiting_reason or reason
                 continue
             self.waiting_reason = self._find_overload(group) if lane in serving_lanes else None

@@ -1,11 +1,13 @@
 """Which lanes start a migration, and when."""
 
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Set
+from functools import partial
 
 from orbitmesh.controller.activations import ActivationHistory
 from orbitmesh.controller.fleet import Fleet
 from orbitmesh.placement.lanes.rebalance import is_returning_home
+from orbitmesh.placement.lanes.repair import get_home_plan
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.planner import fits_during_move, revise_lane
 from orbitmesh.protocol.context import NodeContext
@@ -43,12 +45,16 @@ class MigrationScheduler:
         assign_epoch: Callable[[LanePlan], LanePlan],
         drained_nodes: frozenset[int],
         is_rollout_pending: bool,
+        blocked_lanes: Set[int],
     ) -> list[LaneRecord]:
-        """Return the first record of each migration that starts now. time is the time into the orbit."""
+        """Return the first record of each migration that starts now. time is the time into the orbit.
+
+        blocked_lanes give up the other lanes' satellites that repairs gave them, if they can serve without.
+        """
         records = dict(records)
         started = []
         for proposal in self._iterate_proposals(
-            records, abandon_times, time, drained_nodes, is_rollout_pending
+            records, abandon_times, time, drained_nodes, is_rollout_pending, blocked_lanes
         ):
             lane = proposal.lane
             if not self._can_start(records, proposal):
@@ -68,6 +74,7 @@ class MigrationScheduler:
         time: float,
         drained_nodes: frozenset[int],
         is_rollout_pending: bool,
+        blocked_lanes: Set[int],
     ) -> Iterator[LanePlan]:
         """Yield the explicit proposals, then the planner's. records may change between items.
 
@@ -84,7 +91,8 @@ class MigrationScheduler:
             if record.phase == "serving"
             and lane not in self._proposals
             and fleet.time - abandon_times.get(lane, -math.inf) >= ABANDON_BACKOFF_S
-            and fleet.time - self._revision_times.get(lane, 0.0) >= (interval_s := self._get_interval(record))
+            and fleet.time - self._revision_times.get(lane, 0.0)
+            >= (interval_s := self._get_interval(record, lane in blocked_lanes))
             and (
                 not is_rollout_pending
                 or (interval_s == REPAIR_INTERVAL_S and record.plan.decode_mode != "band")
@@ -92,7 +100,8 @@ class MigrationScheduler:
         )
         for _, _, lane in due_lanes[:REVISIONS_PER_TICK]:
             self._revision_times[lane] = fleet.time
-            proposal = revise_lane(
+            revise = partial(
+                revise_lane,
                 _get_plan(records),
                 lane,
                 context.scenario,
@@ -101,15 +110,16 @@ class MigrationScheduler:
                 self._activations.get_counts(),
                 fleet.get_unavailable_satellites(),
                 time,
-                _find_excluded_satellites(records, lane, drained_nodes),
             )
-            if proposal:
+            excluded = _find_excluded_satellites(records, lane, drained_nodes)
+            separated = lane in blocked_lanes and revise(excluded | _find_foreign_satellites(records, lane))
+            if proposal := separated or revise(excluded):
                 yield proposal
 
-    def _get_interval(self, record: LaneRecord) -> float:
+    def _get_interval(self, record: LaneRecord, is_blocked: bool) -> float:
         failed_satellites = self._fleet.failed_satellites
         has_failure = not failed_satellites.isdisjoint(record.plan.satellite_blocks)
-        is_urgent = has_failure or is_returning_home(record.plan, failed_satellites)
+        is_urgent = has_failure or is_blocked or is_returning_home(record.plan, failed_satellites)
         return REPAIR_INTERVAL_S if is_urgent else REVISION_INTERVAL_S
 
     def _can_start(self, records: Mapping[int, LaneRecord], proposal: LanePlan) -> bool:
@@ -150,6 +160,13 @@ def _find_excluded_satellites(
     plans = (plan for record in records.values() for plan in (record.plan, record.other_plan) if plan)
     holders = (plan.satellite_blocks for plan in plans if plan.model != current.model)
     return drained_nodes.union(*holders).difference(current.satellite_blocks)
+
+
+def _find_foreign_satellites(records: Mapping[int, LaneRecord], lane: int) -> set[int]:
+    """Return those of the other lanes, except the ones of lane's own home layout."""
+    others = (plan for plan in _get_plan(records) if plan.lane != lane)
+    satellites = {satellite for plan in others for satellite in plan.satellite_blocks}
+    return satellites - get_home_plan(records[lane].plan).satellite_blocks.keys()
 
 
 def _get_plan(records: Mapping[int, LaneRecord]) -> Plan:

@@ -104,7 +104,7 @@ def revise_lane(
 
     In order of priority: repair or restore roles, move experts, replace stale backup hosts. The stages'
     step ranges never change. The single-lane baselines are repaired but keep their expert assignment.
-    excluded_nodes work and relay, but get no blocks.
+    excluded_nodes work and relay, but get no blocks, and lose those that they have.
     """
     current = revised = plan[lane]
     if current.decode_mode == "band":
@@ -114,6 +114,7 @@ def revise_lane(
         return realign_band(current, Topology(scenario, contact_plan), contact_plan, time)
     failed_satellites = find_cut_off_satellites(current, contact_plan, failed_satellites)
     is_repair = needs_repair(current, failed_satellites) or is_returning_home(current, failed_satellites)
+    is_repair |= not excluded_nodes.isdisjoint(current.satellite_blocks)
     can_rebalance = (
         scenario.service.frequency_placement
         and current.decode_mode != "primary"
