@@ -154,7 +154,7 @@ class Placements(Message):
     lost_satellites: frozenset[int]
     """Those that the scheduler believes to be silent or cut off."""
     is_full: bool = False
-    """Whether only a lack of slots keeps new streams out, so that ending a stream would admit one."""
+    """Whether a stream has found no slot. With several cells, also whether a short one would find none."""
     load: float = 0.0
     """The used share of the slots, or of the limit on a prompt's predicted wait if that is higher."""
     cell: int = 0

@@ -7,6 +7,7 @@ from typing import Any, ClassVar
 
 from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.protocol.tiers import NO_TIER, PRIORITY_TIER
 from orbitmesh.station.admission.preemption import get_preemption_error
@@ -143,7 +144,7 @@ class BandBackend:
         )
 
     def _get_preemptible_tier(self, generation: BandGeneration) -> int:
-        """A generation first tries one other cell that has room."""
+        """A generation first tries one other cell that has room, or lower-ranked streams."""
         is_due = self._environment.now > generation.queue_deadline - PREEMPTION_MARGIN_S
         if is_due or not generation.is_unplaced:
             return NO_TIER
@@ -151,7 +152,12 @@ class BandBackend:
         return NO_TIER if may_move else generation.preemptible_tier
 
     def _find_other_cell(self, generation: BandGeneration) -> int | None:
-        return self._chooser.find_other_cell(generation.request, generation.cell, generation.is_resume)
+        cell = self._chooser.find_other_cell(generation.request, generation.cell, generation.is_resume)
+        # A delegated stream can take the slot of its earlier generation.
+        is_new_load = generation.is_unplaced and generation.admission is not Admission.COMPLETE
+        if cell is None and is_new_load and generation.preemptible_tier != NO_TIER:
+            return self._chooser.find_victim_cell(generation.request, generation.cell)
+        return cell
 
     def _list_running(self) -> list[BandGeneration]:
         return [generation for generation in self._generations.values() if not generation.is_stopped]

@@ -58,14 +58,12 @@ class CellChooser:
 
     def choose_cell(self, request: StreamRequest, anchor: int, is_resume: bool) -> int:
         """anchor is a satellite with cached rows of the stream, or -1."""
-        clients = self.list_serving_cells(request.model)
-        if len(clients) > 1:
-            clients = [item for item in clients if self._get_delay(item) < math.inf] or clients
+        clients = self._list_reachable_cells(request.model)
         open_clients = [item for item in clients if self._has_room(item, request, is_resume)]
         if anchor >= 0:
             home = self._clients[self._cell_map.get_cell(anchor)]
             # A resume keeps its rows, and perhaps its slot. If the cell has none, it moves from there.
-            if is_resume and home in (clients if open_clients else self._list_victim_cells(clients, request)):
+            if is_resume and home in clients:
                 return home.cell
             if home in open_clients and self._is_below(home, MAX_CACHED_LOAD_FACTOR):
                 return home.cell
@@ -81,6 +79,16 @@ class CellChooser:
             and self._get_delay(item) < math.inf
         ]
         return self._choose_nearby_cell(clients) if clients else None
+
+    def find_victim_cell(self, request: StreamRequest, cell: int) -> int | None:
+        """Return a cell with the streams that request would preempt first, unless cell has some."""
+        clients = self._list_victim_cells(self._list_reachable_cells(request.model), request)
+        return None if self._clients[cell] in clients else self._choose_nearby_cell(clients)
+
+    def _list_reachable_cells(self, model: str) -> list[CellClient]:
+        """Return the serving cells that the station reaches, or all of them if it reaches none."""
+        clients = self.list_serving_cells(model)
+        return [item for item in clients if len(clients) == 1 or self._get_delay(item) < math.inf] or clients
 
     def _list_victim_cells(self, clients: list[CellClient], request: StreamRequest) -> list[CellClient]:
         """Return the clients with a stream of the key and tier that request would preempt first, or all."""

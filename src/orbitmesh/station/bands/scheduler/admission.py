@@ -97,6 +97,9 @@ class SlotAdmission:
         """streams have lanes, and backlog has their prompts."""
         self._slowdown = get_host_slowdown([self._lateness_by_station[item.station] for item in streams])
         self._record_backlog(backlog)
+        if not self._cell.view.is_whole_shell:
+            # Stations choose a cell by its offer, and a request has time to try only two.
+            self._is_full = self._is_full or not self._allocator.has_free_slot()
         loads, new_scope_load = self._loads
         scopes = tuple(scope for scope, load in loads.items() if load > 1)
         self._backlogged_scopes = None if new_scope_load > 1 else scopes
@@ -112,9 +115,10 @@ class SlotAdmission:
     def create_message(self, station: int, placements: dict[int, Placement]) -> Placements:
         scopes = self._backlogged_scopes
         slot_count = 0 if scopes is None or station in self._full_stations else self._free_slot_count
-        is_full = self._is_full and scopes is not None
         scopes = tuple(sorted(self._resuming_scopes.union(scopes or ())))
-        return Placements(placements, slot_count, scopes, self._cell.view.get_lost(), is_full, self._load)
+        return Placements(
+            placements, slot_count, scopes, self._cell.view.get_lost(), self._is_full, self._load
+        )
 
     def _take_lane(
         self, stream: ScheduledStream, streams: list[ScheduledStream], counts: StreamCounts, now: float

@@ -10,7 +10,7 @@ import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH
-from orbitmesh.protocol.scheduler_messages import Placement
+from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
 from orbitmesh.station.bands.scheduler.cached_rows import (
@@ -116,6 +116,15 @@ class LaneAllocator:
         for lane in (stream.lane, stream.next_lane):
             self._leave_lane(stream, lane)
         stream.lane = stream.next_lane = stream.placement = None
+
+    def has_free_slot(self) -> bool:
+        """Return whether an open band has a slot for a short stream of the default tier."""
+        probe = ScheduledStream(-1, StreamRequirements(-1, 1, 1, 1, 0, -1, False, None, None, ""))
+        bands = [band for band in range(len(self.bands)) if not self._cell.is_closed(band)]
+        costs, may_detour = np.zeros(self._view.link_ends_s.shape[1]), self._must_detour(bands)
+        return not self._are_free_slots_reserved(probe) and any(
+            self.bands[band].find_slot(probe, costs, may_detour)[0] < np.inf for band in bands
+        )
 
     def has_slot(self, stream: ScheduledStream, victims: Sequence[ScheduledStream]) -> bool:
         """Return whether a stream without a lane would find a slot that victims leave in their bands.
@@ -237,10 +246,7 @@ class LaneAllocator:
         """Return the cheapest result of BandLanes.find_slot, and its band."""
         column_costs, model = self._get_column_costs(stream, delay_cost), stream.requirements.model
         bands = [band for band in range(len(self.bands)) if self._cell.can_serve(band, model)]
-        # In a small shell, every band can have a ring over a pole. Its pairs then exchange over detours.
-        may_detour = stream.lane is None and all(
-            self._view.get_planning_delays(band).min() == np.inf for band in bands
-        )
+        may_detour = stream.lane is None and self._must_detour(bands)
         return min(
             (
                 (self.bands[band].find_slot(stream, column_costs[band], may_detour), band)
@@ -249,6 +255,10 @@ class LaneAllocator:
             ),
             default=((np.inf, 0, 0), 0),
         )
+
+    def _must_detour(self, bands: list[int]) -> bool:
+        """In a small shell, every band can have a ring over a pole. Its pairs then exchange over detours."""
+        return all(self._view.get_planning_delays(band).min() == np.inf for band in bands)
 
     def _are_free_slots_reserved(self, stream: ScheduledStream) -> bool:
         """Return whether the streams whose links have ended need every free slot, and precede stream.
