@@ -110,6 +110,19 @@ def test_idle_child_exits_without_blaming_the_grammar(tiny_model, monkeypatch):
             process.compute_mask([])
 
 
+def test_run_replaces_its_expired_child(tiny_model, monkeypatch):
+    arguments, earlier_children = create_arguments(tiny_model, {}), set(multiprocessing.active_children())
+    with closing(grammar_pool.GrammarPool().create_mask_source(*arguments)) as source:
+        with monkeypatch.context() as patch:
+            patch.setattr(grammar_process, "IDLE_TIMEOUT_S", 0.01)
+            source.prepare_mask([])
+        wait_until(lambda: set(multiprocessing.active_children()) <= earlier_children)
+        token_ids = tiny_model.tokenizer.encode_text("[", False)
+        assert np.array_equal(
+            source.compute_mask(token_ids), GrammarMatcher(*arguments).compute_mask(token_ids)
+        )
+
+
 def test_memory_is_limited(tiny_model, monkeypatch):
     monkeypatch.setattr(grammar_process, "MAX_MEMORY_BYTES", 16 * 2**20)
     grammar = f'start: %json {{"type": "integer", "multipleOf": {2**30}}}'

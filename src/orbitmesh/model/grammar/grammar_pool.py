@@ -73,6 +73,9 @@ class PooledMasks:
             process.close()
 
     def _get_process(self, token_ids: Sequence[int]) -> GrammarProcess:
+        if self._process and self._process.has_expired:  # The run has had its tokens on other satellites.
+            self._process.close()
+            self._process = None
         if self._process is None:
             process = self._pool.take_process(self._arguments, token_ids)
             self._process, self._is_reused = process or GrammarProcess(*self._arguments), process is not None

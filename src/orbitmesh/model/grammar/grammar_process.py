@@ -79,6 +79,10 @@ class GrammarProcess:
     def is_alive(self) -> bool:
         return self._process.is_alive()
 
+    @property
+    def has_expired(self) -> bool:
+        return self._process.exitcode == 0
+
     def prepare_mask(self, token_ids: Sequence[int]) -> bool:
         if self._result is None and self._connection.poll():
             self._result = self._receive_result()
