@@ -133,7 +133,7 @@ def test_echo_keeps_a_final_eos_token(station, client):
 
 def test_offsets_fit_a_saved_echo_without_its_final_eos_token(station):
     prompt = tuple(station.tokenizer.encode_text("<s> one</s>", False))
-    columns = CompletionLogprobs(station.tokenizer, StreamRequest(prompt_token_ids=prompt, max_tokens=1))
+    columns = CompletionLogprobs(station.tokenizer, StreamRequest(prompt_token_ids=prompt, max_tokens=1), 3)
     columns.add_prompt(SimpleNamespace(prompt_logprobs=(None, None)), "<s> one")
     assert columns.take_columns()["text_offset"] == [0, 3, 7]
 

@@ -67,3 +67,12 @@ def test_chat_without_a_template_is_rejected(tiny_model_directory, tmp_path):
     (tmp_path / "tokenizer.json").symlink_to(tiny_model_directory / "tokenizer.json")
     with pytest.raises(UsageError, match="no chat template"):
         Tokenizer(tmp_path, frozenset()).encode_chat([{"role": "user", "content": "Hello"}])
+
+
+def test_character_that_a_prompt_cuts_is_in_the_reply_only_if_that_completes_it(byte_fallback_model):
+    tokenizer = byte_fallback_model.tokenizer
+    *prompt_ids, last_id = tokenizer.encode_text("湖", False)
+    reply_ids = tokenizer.encode_text("red", False)
+    assert tokenizer.decode_tokens([last_id, *reply_ids], context_ids=prompt_ids) == "湖 red"
+    assert tokenizer.decode_tokens(reply_ids, context_ids=prompt_ids) == " red"
+    assert tokenizer.decode_tokens([], context_ids=prompt_ids) == ""

@@ -40,7 +40,7 @@ class CompletionFormatter(Formatter):
         self._parser = self._create_call_parser() if options.call_format else None
         self._has_logprobs = request.sampling.top_logprob_count is not None
         has_columns = self._has_logprobs and not options.is_chat
-        self._columns = CompletionLogprobs(model.tokenizer, request) if has_columns else None
+        self._columns = CompletionLogprobs(model.tokenizer, request, options.version) if has_columns else None
         self._unsent_tokens: list[Token] = []
         """Those that may still turn out to be omitted reasoning."""
         self._header = {

@@ -31,10 +31,12 @@ def format_chat_logprobs(tokenizer: Tokenizer, token: Token) -> dict[str, Any]:
 class CompletionLogprobs:
     """The columns of a text completion's logprobs. It must get every token, because it counts offsets."""
 
-    def __init__(self, tokenizer: Tokenizer, request: StreamRequest) -> None:
+    def __init__(self, tokenizer: Tokenizer, request: StreamRequest, version: int) -> None:
+        """version is that of ResponseOptions. Before 6, a reply could start with U+FFFD for its prompt."""
         self._tokenizer = tokenizer
         self._prompt_token_ids = request.prompt_token_ids
         self._decoder = tokenizer.create_decoder(request.skip_special_tokens, request.prompt_token_ids)
+        self._decoder.drops_context_bytes = version >= 6
         self._offset = 0
         self._rows: list[tuple[int, TokenLogprobs | None, int]] = []
 

@@ -13,6 +13,7 @@ from typing import Any
 BYTE_TOKEN_PATTERN = re.compile(r"<0x([0-9A-Fa-f]{2})>")
 MAX_INCOMPLETE_BYTE_COUNT = 3
 CACHED_TOKEN_COUNT = 16_384
+_CONTINUATION_BYTES = range(0x80, 0xC0)
 
 
 class TokenBytes:
@@ -62,9 +63,12 @@ class IncrementalDecoder:
         self._utf8_decoder = codecs.getincrementaldecoder("utf-8")("replace")
         self._deferred_eos_id: int | None = None
         self._is_first = not context_ids
+        self.drops_context_bytes = False
         # A character that starts in the context is emitted by the token that completes it.
         for token_id in context_ids[-MAX_INCOMPLETE_BYTE_COUNT:]:
             self._decode_token(token_id)
+        self.drops_context_bytes = True
+        """Whether the incomplete character of the context has no text unless the next byte continues it."""
 
     def add_token(self, token_id: int) -> str:
         """Return the newly complete text. An EOS token's text appears only once another token follows."""
@@ -74,7 +78,7 @@ class IncrementalDecoder:
 
     def flush(self) -> str:
         """Return U+FFFD if a character is incomplete."""
-        return self._utf8_decoder.decode(b"", final=True)
+        return "" if self.drops_context_bytes else self._utf8_decoder.decode(b"", final=True)
 
     def _decode_token(self, token_id: int) -> str:
         if token_id in self._skipped_ids:
@@ -82,5 +86,7 @@ class IncrementalDecoder:
         data = self._token_bytes.get_bytes(token_id, self._is_first)
         if data is None:
             return ""
-        self._is_first = False
+        if self.drops_context_bytes and data and data[0] not in _CONTINUATION_BYTES:
+            self._utf8_decoder.reset()
+        self._is_first, self.drops_context_bytes = False, self.drops_context_bytes and not data
         return self._utf8_decoder.decode(data)
