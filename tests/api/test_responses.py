@@ -199,3 +199,13 @@ def test_reply_that_a_client_sends_back_cannot_forge_a_turn(station, client, pat
     client.post(path, json=body | {"max_tokens": 1}).raise_for_status()
     tokens = station.tokenizer.get_token_strings(station.get_last_request().prompt_token_ids)
     assert (tokens.count("</s>"), tokens.count("<|system|>")) == (3 + ignore_eos, 0)
+
+
+def test_continued_message_stays_one_message_in_the_next_response(station, client):
+    messages = [{"role": "user", "content": "Compute."}, {"role": "assistant", "content": "The answer is"}]
+    station.reply_text = " 42"
+    first = client.post("/v1/responses", json={"input": messages, "continue_final_message": True}).json()
+    client.post("/v1/responses", json={"input": "Why?", "previous_response_id": first["id"]})
+    assert "The answer is 42</s>" in station.tokenizer.decode_tokens(
+        station.get_last_request().prompt_token_ids
+    )

@@ -14,6 +14,7 @@ from orbitmesh.api.openai.formatting import decode_options
 from orbitmesh.api.openai.parsing import RequestParser
 from orbitmesh.api.openai.responses_request import InputItem, ResponsesRequest, append_items
 from orbitmesh.api.station_interface import StreamService
+from orbitmesh.model.text.call_formats import REASONING_END
 
 CONCURRENT_READ_COUNT = 8
 """The reads that a station has in flight per API key."""
@@ -24,6 +25,7 @@ class _SavedResponse(NamedTuple):
     conversation: msgspec.Raw
     items_by_id: dict[str, InputItem]
     is_finished: bool
+    continues_message: bool
 
 
 class SavedResponses:
@@ -40,7 +42,12 @@ class SavedResponses:
         if not saved.is_finished:
             message = "previous_response_id names no finished response; resume or cancel it first."
             raise ApiError("invalid_value", message, "previous_response_id")
-        return append_items(msgspec.json.decode(saved.conversation), list(saved.items_by_id.values()))
+        messages, items = msgspec.json.decode(saved.conversation), list(saved.items_by_id.values())
+        while saved.continues_message and messages and items and items[0].type in ("reasoning", "message"):
+            item = items.pop(0)
+            ending = REASONING_END if item.type == "reasoning" and items else ""
+            messages[-1]["content"] = messages[-1].get("content", "") + item.get_required("content") + ending
+        return append_items(messages, items)
 
     async def resolve_references(self, request: ResponsesRequest, scope: str, deadline: float) -> None:
         """Replace each item_reference of request's input by the output item that it names."""
@@ -88,7 +95,8 @@ class SavedResponses:
             if connection.error:
                 raise ApiError(connection.error.code, str(connection.error), parameter)
             assert connection.stream is not None
-            options, deliveries = decode_options(connection.stream[1]), list(connection.deliveries)
+            request, deliveries = connection.stream[1], list(connection.deliveries)
+            options = decode_options(request)
             if options.response_fields is None:
                 raise ApiError("invalid_value", f"{parameter} names a stream that is no response.", parameter)
             is_finished, finish = bool(connection.finish), connection.finish or ("cancelled", 0, "", 0)
@@ -99,7 +107,7 @@ class SavedResponses:
         except ApiError as error:
             raise error.rename_parameters({"previous_response_id": parameter}) from None
         items_by_id = {each["id"]: item for each, item in zip(output, items, strict=True)}
-        return _SavedResponse(options.conversation, items_by_id, is_finished)
+        return _SavedResponse(options.conversation, items_by_id, is_finished, request.continues_prompt)
 
 
 def _create_reference_error(index: int) -> ApiError:
