@@ -151,3 +151,20 @@ def test_a_chain_of_responses_outgrows_the_limit_of_saved_input(station, strict_
         assert (first_label, labels) == ("s", [f"u{turn}" for turn in range(index + 1)][-len(labels) :])
     assert response.truncation == "auto"
     assert sum(later[: len(earlier)] != earlier for earlier, later in pairwise(prompts)) <= 10
+
+
+@pytest.mark.parametrize(
+    ("path", "name"), [(CHAT_PATH, "messages"), ("/v1/responses", "input"), ("/tokenize", "messages")]
+)
+def test_limit_on_messages_applies_after_the_truncation(client, path, name):
+    body = {name: [{"role": role, "content": ""} for role in ["user", "assistant"] * 2000], "max_tokens": 1}
+    assert client.post(path, json=body | {"truncation": "auto"}).status_code == 200
+    assert_error(client.post(path, json=body), 400, "invalid_value", name)
+
+
+def test_reasoning_that_the_template_omits_does_not_fill_a_saved_response(client, monkeypatch):
+    monkeypatch.setattr("orbitmesh.api.limits.MAX_CHARACTERS_PER_TOKEN", 1000)
+    reasoning = {"type": "reasoning", "content": [{"type": "reasoning_text", "text": "湖" * 3000}]}
+    items = [{"role": "user", "content": "a"}, reasoning, {"role": "assistant", "content": "b"}] * 30
+    body = {"input": [*items, items[0]], "max_output_tokens": 1, "truncation": "auto"}
+    assert client.post("/v1/responses", json=body).status_code == 200

@@ -31,7 +31,7 @@ async def relay_chat(
         )
         client.output.put_nowait(StreamEvent("", msgspec.json.encode({"failover": reason})))
 
-    fields = {"stream": True, "return_trace": True, "separate_reasoning": False}
+    fields = {"stream": True, "return_trace": True, "separate_reasoning": False, "truncation": "auto"}
     body = msgspec.json.encode(chat.model_dump(exclude={"station"}) | fields)
     request = HttpRequest("POST", "/v1/chat/completions", {"Content-Type": "application/json"}, body)
     async with create_http_session(api_key) as session:

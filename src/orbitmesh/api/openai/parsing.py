@@ -2,6 +2,7 @@
 
 import hashlib
 import time
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
@@ -85,7 +86,7 @@ class RequestParser:
     ) -> Generation:
         try:
             chat_fields = request.create_chat_fields(request.create_conversation(earlier_messages))
-            chat_fields = self._encoder.truncate_messages(chat_fields)
+            chat_fields = self._encoder.truncate_messages(chat_fields, partial(_can_save, request))
             options = _create_response_options(request, chat_fields["messages"])
             generation = self._parse_fields(chat_fields, options, origin, compute_response_digest(request))
         except ApiError as error:
@@ -255,6 +256,15 @@ def _create_response_options(request: ResponsesRequest, messages: list[Any]) -> 
         )
         raise ApiError("context_length_exceeded", message, "input")
     return options
+
+
+def _can_save(request: ResponsesRequest, messages: list[Any]) -> bool:
+    """The saved messages have reasoning that a template omits, so their tokens do not bound their bytes."""
+    try:
+        _create_response_options(request, messages)
+    except ApiError:
+        return False
+    return True
 
 
 def compute_completion_digest(data: bytes, is_chat: bool) -> str:

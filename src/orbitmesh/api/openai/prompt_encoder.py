@@ -1,5 +1,6 @@
 """Conversion of a request's messages or text to token ids, within the limits on their size."""
 
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -21,11 +22,16 @@ class PromptEncoder:
         self._tokenizer = tokenizer
         self._context_limit = context_limit
 
-    def truncate_messages(self, fields: dict[str, Any]) -> dict[str, Any]:
-        """Return the fields of a chat without the messages that its truncation drops."""
+    def truncate_messages(
+        self, fields: dict[str, Any], can_save: Callable[[list[Any]], bool] = lambda _: True
+    ) -> dict[str, Any]:
+        """Return the fields of a chat without the messages that its truncation drops.
+
+        can_save is a further limit on the messages that stay.
+        """
         if fields.get("truncation") != "auto":
             return fields
-        body = convert_fields(fields, schemas.ChatBody)
+        body = convert_fields(fields, schemas.HistoryBody)
         context_limit = self._context_limit
         reply_count = (
             body.max_completion_tokens or body.max_tokens or int(context_limit * DEFAULT_REPLY_SHARE)
@@ -37,6 +43,9 @@ class PromptEncoder:
             return context_limit if is_too_long else len(self._tokenizer.encode_text(text, False))
 
         def does_fit(indices: list[int]) -> bool:
+            messages = [fields["messages"][index] for index in indices]
+            if len(messages) > limits.MAX_MESSAGE_COUNT or not can_save(messages):
+                return False
             selection = replace(body, messages=[body.messages[index] for index in indices])
             try:
                 return len(self.encode_messages(selection, fields)) <= max_prompt_length

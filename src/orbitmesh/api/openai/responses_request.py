@@ -84,7 +84,7 @@ class TextOptions(msgspec.Struct):
 
 
 class ResponsesBody(msgspec.Struct, kw_only=True):
-    input: str | Annotated[list[InputItem], Meta(max_length=limits.MAX_MESSAGE_COUNT)]
+    input: str | list[InputItem]
     instructions: str | None = None
     background: bool = False
     previous_response_id: str | None = None

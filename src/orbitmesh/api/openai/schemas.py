@@ -262,6 +262,12 @@ class ChatBody(GenerationBody, kw_only=True):
         return self.top_logprobs if self.logprobs else None
 
 
+class HistoryBody(ChatBody, kw_only=True):
+    """A chat before its truncation."""
+
+    messages: Annotated[list[ChatMessage], Meta(min_length=1)]
+
+
 class CompletionBody(GenerationBody, kw_only=True):
     prompt: str | list[int | str | list[int]]
     logprobs: TopLogprobCount | bool = False
