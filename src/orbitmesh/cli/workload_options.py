@@ -5,6 +5,15 @@ from typing import Annotated
 
 import typer
 
+from orbitmesh.errors import UsageError
+
+
+def _check_api_key(api_key: str | None) -> str | None:
+    if api_key and not api_key.replace("\t", " ").isprintable():
+        raise UsageError("--api-key has a newline or another character that no header can hold; remove it")
+    return api_key
+
+
 WorkloadOption = Annotated[
     str,
     typer.Option(
@@ -60,5 +69,8 @@ OutputDirectoryOption = Annotated[
     ),
 ]
 ApiKeyOption = Annotated[
-    str | None, typer.Option("--api-key", envvar="ORBITMESH_API_KEY", help="The key for the station API.")
+    str | None,
+    typer.Option(
+        "--api-key", envvar="ORBITMESH_API_KEY", callback=_check_api_key, help="The key for the station API."
+    ),
 ]

@@ -4,9 +4,20 @@ import json
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
+from orbitmesh.api import limits
 from orbitmesh.client.http_stations import HttpStations, create_http_session
 from orbitmesh.client.relay import HttpRequest, RelayClient, StreamEvent
 from orbitmesh.client.resumption import Ending
+
+
+def limit_history(messages: list[dict[str, str]]) -> list[dict[str, str]]:
+    """Drop the older half of the turns until they use at most half of a request's limits."""
+    while len(messages) > 1 and (
+        len(messages) > limits.MAX_CONTAINER_COUNT // 2
+        or len(json.dumps(messages)) > limits.MAX_BODY_BYTES // 2
+    ):
+        messages = messages[max(2, len(messages) // 4 * 2) :]
+    return messages
 
 
 @dataclass
@@ -25,7 +36,13 @@ class Chat:
     ) -> RelayClient:
         """Stream one reply. A turn that does not complete is left out of the conversation."""
         messages, texts = [*self.messages, {"role": "user", "content": prompt}], []
-        fields = {"max_tokens": self.max_tokens, "stream": True, "separate_reasoning": False}
+        fields = {
+            "max_tokens": self.max_tokens,
+            "stream": True,
+            "separate_reasoning": False,
+            "truncation": "auto",
+        }
+        messages = limit_history(messages)
         body = json.dumps({"messages": messages} | fields).encode()
         request = HttpRequest("POST", "/v1/chat/completions", {"Content-Type": "application/json"}, body)
         async with create_http_session(self.api_key) as session:

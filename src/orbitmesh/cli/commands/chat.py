@@ -46,13 +46,20 @@ def run_chat(
         urls, time_scale = status["station_urls"], status["time_scale"]
     chat = Chat(urls, time_scale, api_key, max_tokens, retry_timeout_s)
     exit_status = 0
-    while line := read_line():
+    while data := read_line():
+        try:
+            line = data.decode(sys.stdin.encoding)
+        except UnicodeDecodeError as error:
+            exit_status = 1
+            print(
+                f"error: byte {error.start} of the line is not {error.encoding}; send it again",
+                file=sys.stderr,
+            )
+            continue
         if not line.strip():
             continue
         failed_urls.clear()
-        client = asyncio.run(
-            chat.send_turn(line.strip(), lambda text: print(text, end="", flush=True), report_failure)
-        )
+        client = asyncio.run(chat.send_turn(line.strip(), write_text, report_failure))
         print(flush=True)
         if client.outcome != "completed":
             exit_status = 1
@@ -63,7 +70,12 @@ def run_chat(
     raise typer.Exit(exit_status)
 
 
-def read_line() -> str:
+def write_text(text: str) -> None:
+    sys.stdout.buffer.write(text.encode(sys.stdout.encoding, "replace"))
+    sys.stdout.flush()
+
+
+def read_line() -> bytes:
     if sys.stdin.isatty():
         print("> ", end="", file=sys.stderr, flush=True)
-    return sys.stdin.readline()
+    return sys.stdin.buffer.readline()
