@@ -3,6 +3,7 @@
 ORBITMESH_OUTAGE_S=180 runs the outages at their full length.
 """
 
+import math
 import os
 from contextlib import ExitStack
 
@@ -118,3 +119,14 @@ def test_encoded_key_cannot_name_the_choice_of_another_request(site):
     for url in (CHAT_PATH, station.url + CHAT_PATH):
         response = client.post(url, json=create_body(), headers=headers)
         assert_error(response, 400, "invalid_value", "Idempotency-Key")
+
+
+def test_deletion_of_a_file_succeeds_if_its_first_response_is_lost(cluster):
+    hop, files = LastHop(), {"file": ("input.jsonl", b"{}\n")}
+    with hop.serve_link(cluster.station_urls[0]) as link_url, start_gateway([link_url]) as url:
+        upload = httpx.post(url + "/v1/files", data={"purpose": "batch"}, files=files, timeout=60).json()
+        for expected_status in (200, 404):
+            hop.faults = [("drop", 1), ("drop", math.inf), ("drop", 1)]
+            response = httpx.delete(f"{url}/v1/files/{upload['id']}", timeout=60)
+            assert response.status_code == expected_status
+            assert response.json().get("deleted", False) == (expected_status == 200)

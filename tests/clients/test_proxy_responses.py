@@ -217,7 +217,7 @@ def test_stopped_gateway_resets_only_an_unfinished_http_1_0_stream(station, stac
 @pytest.mark.parametrize("content_type", ["text/event-stream", "application/json"])
 def test_gateway_closes_the_connection_of_a_stalled_reader(stack, monkeypatch, content_type):
     monkeypatch.setattr(limits, "WRITE_TIMEOUT_S", 0.2)
-    monkeypatch.setattr("orbitmesh.client.gateway.MAX_REQUEST_COUNT", 1)
+    monkeypatch.setattr("orbitmesh.client.gateway_limits.MAX_REQUEST_COUNT", 1)
     body = b'{"sequence_number": 0, "object": "%b"}' % (b"a" * 50_000)
     if content_type == "application/json":
         body = body.replace(b"a" * 50_000, b"a" * 16_000_000)

@@ -220,7 +220,7 @@ class FakeStation:
 
 
 @contextlib.contextmanager
-def serve_fake_station(checkpoint, api_keys=(), allowed_origins=()):
+def serve_fake_station(checkpoint, api_keys=(), allowed_origins=(), time_scale=1.0):
     station = FakeStation(checkpoint)
     station.accounts = AccountTable({compute_scope(key.encode()): Account(key) for key in api_keys} or None)
 
@@ -228,6 +228,6 @@ def serve_fake_station(checkpoint, api_keys=(), allowed_origins=()):
         return function(*arguments)
 
     with serve_in_thread(
-        lambda listener: serve_api(station, listener, enter_node, 1.0, allowed_origins)
+        lambda listener: serve_api(station, listener, enter_node, time_scale, allowed_origins)
     ) as station.url:
         yield station

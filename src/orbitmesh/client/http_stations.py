@@ -1,6 +1,7 @@
 """HTTP connections to stations, on the running event loop."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -12,7 +13,7 @@ import msgspec
 from orbitmesh.api import limits
 from orbitmesh.client.resumption import Ending, is_retryable_status
 from orbitmesh.protocol.environment import Cancellable
-from orbitmesh.protocol.http_codes import STATUS_BY_CODE
+from orbitmesh.protocol.http_codes import STATUS_BY_CODE, TIME_SCALE_HEADER, TOKEN_COUNT_COMMENT
 
 _BAD_REQUEST_STATUSES = (400, 413, 414, 431)
 """These describe the request itself, so another station's proxy would answer the same."""
@@ -55,6 +56,7 @@ async def read_events(
     handle_data: Callable[[bytes], Ending | None],
     handle_keep_alive: Callable[[], None],
     handle_partial_event: Callable[[], None] = lambda: None,
+    handle_token_count: Callable[[int], None] = lambda _: None,
 ) -> Ending:
     """Any bytes count as a keep-alive, because a long event can take many seconds on a slow link."""
     pieces: list[bytes] = []
@@ -68,6 +70,8 @@ async def read_events(
         for line in lines:
             if line.startswith(b"data: [DONE]"):
                 return Ending("done")
+            if line.startswith(TOKEN_COUNT_COMMENT):
+                handle_token_count(msgspec.json.decode(line[len(TOKEN_COUNT_COMMENT) :], type=int))
             if line.startswith(b"data: ") and (ending := handle_data(line[len(b"data: ") :])):
                 return ending
         if pieces and pieces[0].startswith(b"d"):  # Of a station's lines, only a data field starts so.
@@ -83,6 +87,8 @@ class HttpStations:
         self.urls = [url.rstrip("/").removesuffix("/v1") for url in station_urls]
         self.station_hosts: Sequence[str] = [urlsplit(url).hostname or "" for url in station_urls]
         self.time_scale = time_scale
+        self.slowdown: float | None = None
+        """How much slower than this object's clock the stations run. None until one has answered."""
         self._session = session
         self._loop = asyncio.get_running_loop()
         self._start_time = self._loop.time()
@@ -119,6 +125,11 @@ class HttpStations:
             handle_end(ending)
 
         return Handle(self._loop.create_task(run_connection()).cancel)
+
+    def record_time_scale(self, response: aiohttp.ClientResponse) -> None:
+        """response is a station's. The last hop has its own speed, so no timeout becomes shorter."""
+        with contextlib.suppress(ValueError):
+            self.slowdown = max(1.0, float(response.headers.get(TIME_SCALE_HEADER, 1)) / self.time_scale)
 
     def parse_refusal(self, response: aiohttp.ClientResponse, body: bytes) -> Ending:
         # A proxy or the HTTP server itself may answer in plain text, and a response to HEAD has no body.

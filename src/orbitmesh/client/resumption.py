@@ -139,17 +139,23 @@ class ResumingClient(ABC):
     def _record_token(self, now: float) -> None:
         self._silence_deadline_s = now + SILENCE_TIMEOUT_S
         self._failure_count = 0
-        self._has_token, self._gap_deadline_s = True, now + CLIENT_GAP_TIMEOUT_S
+        self._has_token, self._gap_deadline_s = True, now + self._get_gap_timeout()
+
+    def _get_gap_timeout(self) -> float:
+        return CLIENT_GAP_TIMEOUT_S
+
+    def _get_admission_timeout(self) -> float:
+        return ADMISSION_TIMEOUT_S
 
     def _extend_gap_deadline(self) -> None:
         """Only silence ends the download of an event, which a resume would restart."""
         self._gap_deadline_s = max(self._gap_deadline_s, self._silence_deadline_s)
 
     def _open_connection(self) -> None:
-        timeout_s = ADMISSION_TIMEOUT_S if self.stream_id is None else SILENCE_TIMEOUT_S
+        timeout_s = self._get_admission_timeout() if self.stream_id is None else SILENCE_TIMEOUT_S
         now = self._stations.get_time()
         self._silence_deadline_s = now + timeout_s
-        self._gap_deadline_s = now + CLIENT_GAP_TIMEOUT_S if self._has_token else math.inf
+        self._gap_deadline_s = now + self._get_gap_timeout() if self._has_token else math.inf
         self._connection = self._send_request()
         self._check_deadlines()
 
@@ -157,7 +163,7 @@ class ResumingClient(ABC):
         if expired_deadline_s == self._silence_deadline_s:
             self.handle_end(Ending("silent", message=f"station {self.station} did not respond"))
         elif expired_deadline_s == self._gap_deadline_s:
-            message = f"station {self.station} sent no token or error for {CLIENT_GAP_TIMEOUT_S} s"
+            message = f"station {self.station} sent no token or error for {self._get_gap_timeout():g} s"
             self.handle_end(Ending("stalled", message=message))
         else:
             deadline_s = min(self._silence_deadline_s, self._gap_deadline_s)

@@ -1,8 +1,12 @@
 """The error codes and headers that the HTTP API and its clients share."""
 
 RESULT_EVENTS_HEADER = "X-Result-Events"
+TOKEN_COUNT_COMMENT = b": token_count "
+"""With RESULT_EVENTS_HEADER, this line and a number precede each keep-alive of a stream."""
 KEY_ENCODING_HEADER = "X-Idempotency-Key-Encoding"
 """With the value "percent", the bytes of Idempotency-Key are percent-encoded."""
+TIME_SCALE_HEADER = "X-Time-Scale"
+"""Has emulation.time_scale in every response of a station, unless that is 1."""
 FILE_CONTENT_TYPE = "application/jsonl"
 RETRY_AFTER_S = 2
 OVERLOAD_RETRY_AFTER_S = 10

@@ -8,6 +8,7 @@ from starlette.types import Send
 from orbitmesh.api import limits
 from orbitmesh.api.http.connection import Connection
 from orbitmesh.api.openai.formatting import KEEP_ALIVE_COMMENT, Formatter
+from orbitmesh.protocol.http_codes import TOKEN_COUNT_COMMENT
 from orbitmesh.protocol.streams import StreamError
 
 EVENT_STREAM_HEADERS = (
@@ -32,7 +33,10 @@ class EventStreamWriter:
         wait_for_turn: Callable[[], Awaitable[None]],
         run_in_worker: Callable[..., Awaitable[bytes]],
         keep_alive_interval_s: float,
+        reports_progress: bool,
     ) -> None:
+        """reports_progress adds the count of tokens to each keep-alive, because a token can have no event."""
+        self._reports_progress = reports_progress
         self._connection = connection
         self._formatter = formatter
         self._send = send
@@ -88,7 +92,8 @@ class EventStreamWriter:
                 if deliveries:
                     await self._wait_for_turn()
             elif self._is_comment_due:
-                await self._write(KEEP_ALIVE_COMMENT)
+                progress = b"%b%d\n" % (TOKEN_COUNT_COMMENT, connection.token_count)
+                await self._write(progress * self._reports_progress + KEEP_ALIVE_COMMENT)
             else:
                 await connection.wait_for_change()
 

@@ -21,6 +21,7 @@ from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.api.openai.completion_formatter import CompletionFormatter
 from orbitmesh.api.openai.formatting import Formatter, ServedModel, decode_options, encode_traces
 from orbitmesh.api.openai.responses_formatter import ResponsesFormatter
+from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
 
 
 @dataclass(frozen=True)
@@ -228,6 +229,7 @@ class CompletionResponse(Response):
                 partial(context.scheduler.wait_for_turn, self._client),
                 partial(context.worker.run_function, self._client),
                 context.keep_alive_interval_s,
+                (RESULT_EVENTS_HEADER.lower().encode(), b"true") in scope["headers"],
             )
             if await writer.skip_received_events():
                 await writer.write_response()

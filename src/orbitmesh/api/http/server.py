@@ -23,6 +23,7 @@ from orbitmesh.api.http.socket_sharing import NEED_TIMEOUT_S, SocketReceiver, So
 from orbitmesh.api.openai.choices import cancel_tasks
 from orbitmesh.api.shared_metrics import SharedMetrics
 from orbitmesh.api.station_interface import StationInterface
+from orbitmesh.protocol.http_codes import TIME_SCALE_HEADER
 
 THREAD_SWITCH_INTERVAL_S = 0.0002
 """While the worker thread runs Python code, the event loop waits this long after each system call."""
@@ -49,7 +50,8 @@ async def serve_api(
     endpoints = Endpoints(station, scheduler, enter_node, time_scale, shared_metrics, positions)
     app, batch_runner = create_app(station, endpoints, allowed_origins)
     authenticator = Authenticator(station.accounts)
-    coroutines = [serve_limited_app(app, listening_socket, authenticator, scheduler, sharing)]
+    headers = [(TIME_SCALE_HEADER, str(time_scale))] if time_scale != 1 else []
+    coroutines = [serve_limited_app(app, listening_socket, authenticator, scheduler, sharing, headers)]
     if isinstance(sharing, SocketReceiver):
         coroutines.append(_wait_until_unused(station, sharing, endpoints.context.background))
     else:
@@ -79,13 +81,18 @@ async def serve_limited_app(
     authenticator: Authenticator,
     scheduler: LoopScheduler,
     sharing: SocketSharing | None = None,
+    headers: Sequence[tuple[str, str]] = (),
 ) -> None:
-    """Serve until canceled, with the limits and timeouts that stations and the gateway share."""
+    """Serve until canceled, with the limits and timeouts that stations and the gateway share.
+
+    Every response gets headers.
+    """
     await serve_app(
         app,
         listening_socket,
         http=partial(LimitedHttpProtocol, authenticator, scheduler, SocketTable(sharing or SocketSharing())),
         sharing=sharing,
+        headers=list(headers),
         server_header=False,
         timeout_keep_alive=limits.IDLE_TIMEOUT_S,
         h11_max_incomplete_event_size=limits.MAX_HEADER_BYTES,

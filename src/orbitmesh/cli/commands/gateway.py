@@ -11,6 +11,8 @@ import typer
 from orbitmesh.cli.client_options import DEFAULT_RETRY_TIMEOUT_S, RetryTimeoutOption, check_station_urls
 from orbitmesh.errors import UsageError
 
+MIN_DESCRIPTOR_COUNT = 256
+
 
 def register_commands(app: typer.Typer) -> None:
     app.command("gateway")(run_gateway)
@@ -31,8 +33,10 @@ def run_gateway(
     import asyncio
 
     from orbitmesh.client.gateway import serve_gateway
+    from orbitmesh.runtime.host.ports import raise_descriptor_limit
 
     check_station_urls(urls := station_urls + (further_urls or []))
+    raise_descriptor_limit(MIN_DESCRIPTOR_COUNT)
     try:
         listening_socket = socket.create_server((bind, port))
     except OSError as error:
