@@ -13,4 +13,4 @@ An exception in a pass is now logged, and the next heartbeat starts a new schedu
 
 **Rerun.** In the reproduction script no station crashed, and the first resume finished the stream.
 
-**Limit.** While a stream makes every pass fail, no other stream gets a placement. A stream without one is refused after 3 s.
+**Later,** such a stream [was also kept from blocking the others](stream-blocks-scheduler.md).
