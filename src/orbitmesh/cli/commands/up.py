@@ -1,5 +1,6 @@
 """`orbitmesh up`: run a cluster, or one host of it, in the foreground."""
 
+import os
 import re
 from pathlib import Path
 from typing import Annotated, Literal
@@ -71,7 +72,7 @@ def start_cluster(
     api_keys: Annotated[
         list[str] | None,
         typer.Option(
-            "--api-key", envvar="ORBITMESH_API_KEY", help="A key that clients must send. Repeatable."
+            "--api-key", help="A key that clients must send. Repeatable. Default: ORBITMESH_API_KEY."
         ),
     ] = None,
     allowed_origins: Annotated[
@@ -100,6 +101,9 @@ def start_cluster(
     from orbitmesh.store.etcd.tls import TlsFiles
     from orbitmesh.store.interface import STORE_ID_PATTERN
 
+    # Typer would split the variable of a repeatable option at whitespace, and make each word a key.
+    if not api_keys and (variable_key := os.environ.get("ORBITMESH_API_KEY", "").strip()):
+        api_keys = [variable_key]
     if any(not key.strip() for key in api_keys or ()):
         raise UsageError("--api-key is empty; give a secret, or omit the option")
     for origin in allowed_origins or ():
