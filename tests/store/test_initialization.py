@@ -111,6 +111,22 @@ def test_interrupted_restore_is_repeated_and_its_late_writes_change_nothing(stat
     assert read_entries(store) == later_entries
 
 
+def test_large_page_is_restored_in_bounded_requests(state, initialize, tmp_path):
+    store, entries, request_sizes = (
+        SqliteStore(":memory:"),
+        {f"streams/{i}": bytes(2**17) for i in range(40)},
+        [],
+    )
+    stage_restore(state, write_entries(entries, tmp_path / "backup"))
+
+    async def measure_request(transactions):
+        request_sizes.append(sum(len(value) for each in transactions for value in each.writes.values()))
+        return store.execute(transactions)
+
+    initialize(SimpleNamespace(execute=measure_request))
+    assert max(request_sizes) <= 2**20 and read_entries(store, "streams/") == entries
+
+
 def test_restore_waits_while_the_store_is_full(state, initialize, tmp_path, monkeypatch):
     store, errors = SqliteStore(":memory:"), [StoreFullError("the store is full")] * 3
     monkeypatch.setattr("orbitmesh.runtime.launcher.store.initialization.FULL_STORE_RETRY_DELAY_S", 0)

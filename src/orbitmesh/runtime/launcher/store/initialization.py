@@ -7,7 +7,7 @@ write changes nothing in a store that serves.
 import asyncio
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -51,6 +51,8 @@ FULL_STORE_TIMEOUT_S = 300.0
 FULL_STORE_RETRY_DELAY_S = 0.5
 MAX_TRANSACTION_WRITES = 100
 MAX_TRANSACTION_BYTES = 2**18
+MAX_REQUEST_BYTES = 2**20
+"""A request must end within the store's timeout, also on a slow link or disk. A page can have any size."""
 
 
 async def initialize_store(
@@ -80,7 +82,8 @@ async def initialize_store(
         )
         plan = assign_epoch(snapshot.assign_models(plan), max(last_epoch, manifest.last_epoch) + EPOCH_GAP)
         for page in chain(read_backup(path), [added_entries]):
-            await _execute_writes(store, list(_create_page_transactions(page)))
+            for transactions in _split_requests(_create_page_transactions(page)):
+                await _execute_writes(store, transactions)
     await _execute_writes(store, [create_initial_transaction(plan, keys)])
 
 
@@ -134,6 +137,19 @@ def _create_page_transactions(page: dict[str, bytes]) -> Iterator[Transaction]:
         writes[key] = value
         byte_count += len(value)
     yield Transaction(conditions={LAST_EPOCH_KEY: None}, writes=writes)
+
+
+def _split_requests(transactions: Iterable[Transaction]) -> Iterator[list[Transaction]]:
+    request: list[Transaction] = []
+    request_bytes = 0
+    for transaction in transactions:
+        byte_count = sum(map(len, transaction.writes.values()))
+        if request and request_bytes + byte_count > MAX_REQUEST_BYTES:
+            yield request
+            request, request_bytes = [], 0
+        request.append(transaction)
+        request_bytes += byte_count
+    yield request
 
 
 async def _execute_writes(store: StoreClient, transactions: list[Transaction]) -> None:
