@@ -136,6 +136,12 @@ def test_damaged_rollout_is_rebuilt_from_the_previous_lanes(deployment, changed_
     assert list_models(start_deployment(store, changed_deployment)) == [DEPLOYED, DEPLOYED]
 
 
+def test_first_model_with_another_tokenizer_is_not_combined_with_the_deployed_weights(deployment, tiny_model):
+    identity = dataclasses.replace(tiny_model.identity, tokenizer_digest="f" * 64)
+    changed = create_test_deployment(dataclasses.replace(tiny_model, identity=identity))
+    assert list_models(start_deployment(create_store(deployment), changed)) == [FIRST_MODEL] * 2
+
+
 def test_other_first_model_discards_the_rollout(deployment, next_model):
     store = create_store(deployment)
     plans = start_deployment(store, create_test_deployment(next_model))

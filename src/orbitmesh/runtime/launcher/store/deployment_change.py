@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from orbitmesh.controller.bootstrap import assign_epoch, get_first_model_prefix
+from orbitmesh.controller.bootstrap import assign_epoch, get_first_model_prefix, has_other_tokenizer
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.placement.plan import Plan, find_sharing_lanes
 from orbitmesh.protocol.drains import DRAINS_KEY, DeploymentDrainRecord, DrainRecord
@@ -101,8 +101,10 @@ def transfer_snapshot(
         has_first_model(rollout, digest) for digest in {*rollout.models, _UNLISTED_DIGEST} - {weights_digest}
     )
     saved_digests = _read_first_model_digests(state_path, rollout) if is_ambiguous and state_path else set()
-    if not has_first_model(rollout, weights_digest) or (
-        saved_digests and deployment.checkpoint.digest not in saved_digests
+    if (
+        not has_first_model(rollout, weights_digest)
+        or has_other_tokenizer(rollout.deployment, deployment.checkpoint.identity.tokenizer_digest)
+        or (saved_digests and deployment.checkpoint.digest not in saved_digests)
     ):
         logger.warning(
             "--model differs from that of the last rollout; serving %s on all lanes",
