@@ -1,7 +1,7 @@
 """What a launcher saves about its store, without any node."""
 
 import asyncio
-from unittest.mock import MagicMock
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 from msgspec.structs import replace
@@ -45,7 +45,8 @@ def test_start_is_completed_only_if_every_host_has_joined_it(tmp_path, has_joine
     assert (host_store.get_claim().starts[-1].revision is not None) == has_joined
 
 
-def test_directory_does_not_keep_a_mistyped_id_of_an_external_store(tmp_path):
+def test_directory_does_not_keep_a_mistyped_id_of_an_external_store(tmp_path, monkeypatch):
+    monkeypatch.setattr(HostStore, "_check_adoption", AsyncMock())
     state = StateDirectory(tmp_path)
     open_host_store(state, create_layout(1, "etcd://127.0.0.1:1"), "aaaaaaaa")
     assert state.find_store_id() == ""

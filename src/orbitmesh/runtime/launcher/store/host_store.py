@@ -5,7 +5,7 @@ import hmac
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 from dataclasses import astuple
 from functools import partial
@@ -39,6 +39,7 @@ from orbitmesh.runtime.launcher.store.restores import (
     read_pending_store_id,
     stage_empty_store,
 )
+from orbitmesh.runtime.launcher.store.store_copies import is_external_store_in_use
 from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory
 from orbitmesh.store.backup import is_store_initialized
 from orbitmesh.store.client import DeferredStoreClient, StoreClient, create_store_client
@@ -61,9 +62,10 @@ from orbitmesh.store.interface import (
     ACCEPT_OPTION,
     EXTERNAL_STORE_NAME,
     RECOVERY_ADVICE,
+    StoreRefusedError,
     StoreUnavailableError,
 )
-from orbitmesh.store.retries import retry_store_call
+from orbitmesh.store.retries import Result, retry_store_call
 from orbitmesh.store.witness import EvidenceTable, Witness
 
 logger = logging.getLogger(__name__)
@@ -192,7 +194,10 @@ class HostStore:
     async def open_store(self, chosen: StoreClaim) -> None:
         """Raises UsageError and OSError."""
         layout, state = self._layout, self._state
-        store_id = chosen.store_id or await self._find_external_store_id() or stage_empty_store(state)
+        store_id = chosen.store_id or await self._find_external_store_id()
+        if store_id and self._is_external and not chosen.is_open:
+            await self._check_adoption(store_id)
+        store_id = store_id or stage_empty_store(state)
         for disk in self._retained_disks:
             disk.begin_retention()
         self._claim = replace(self._read_claim(store_id), is_open=True, logs=self._claim.logs)
@@ -344,18 +349,37 @@ class HostStore:
             return ""
         addresses = self._layout.store.partition("://")[2].split(",")
         async with aclosing(EtcdChannel(addresses, self._tls)) as channel:
-            while True:
-                try:
-                    store_ids = await retry_store_call(partial(list_store_ids, channel))
-                    break
-                except StoreUnavailableError as error:
-                    logger.warning("still waiting for the store at %s: %s", self._layout.store, error)
+            store_ids = await self._wait_for_external_store(partial(list_store_ids, channel))
         if len(store_ids) > 1:
             raise UsageError(
                 f"--store is {self._layout.store}, which has the stores {store_ids}, and no "
                 "--state-directory names one; give --store-id"
             )
         return store_ids[0] if store_ids else ""
+
+    async def _check_adoption(self, store_id: str) -> None:
+        """Raise UsageError if no host has served the external store, and another cluster is serving it."""
+        claims = [self._claim, *self._peer_claims.values()]
+        if any(claim.evidence.revision or claim.has_pending_restore for claim in claims):
+            return
+
+        async def is_in_use() -> bool:
+            with suppress(StoreRefusedError):  # The first request of the start reports it.
+                return await is_external_store_in_use(self._layout.store, self._tls, store_id)
+            return False
+
+        if await self._wait_for_external_store(is_in_use):
+            raise UsageError(
+                f"--store is {self._layout.store}: a running cluster is writing to its store {store_id}; "
+                "stop that cluster, use another etcd, or create another store with `orbitmesh restore`"
+            )
+
+    async def _wait_for_external_store(self, call: Callable[[], Awaitable[Result]]) -> Result:
+        while True:
+            try:
+                return await retry_store_call(call)
+            except StoreUnavailableError as error:
+                logger.warning("still waiting for the store at %s: %s", self._layout.store, error)
 
     def _read_claim(self, store_id: str) -> StoreClaim:
         if not store_id:

@@ -29,6 +29,7 @@ from orbitmesh.store.etcd.log import commit_last_entry
 from orbitmesh.store.etcd.members import EtcdMember, create_command, get_etcd_url
 from orbitmesh.store.etcd.tls import TlsFiles, write_host_credentials
 from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.lease import TAKEOVER_TIMEOUT_S
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import EvidenceTable, Witness
 
@@ -114,6 +115,16 @@ async def open_external_store(url: str, tls: TlsFiles | None, store_id: str) -> 
         yield StoreCopy(witness.table.get_revision(), client)
     finally:
         await client.close()
+
+
+async def is_external_store_in_use(url: str, tls: TlsFiles | None, store_id: str) -> bool:
+    """Return whether it changes, as a running cluster's leases do. Raises StoreUnavailableError."""
+    revisions = set()
+    for delay_s in (0.0, TAKEOVER_TIMEOUT_S):
+        await asyncio.sleep(delay_s)
+        async with open_external_store(url, tls, store_id) as copy:
+            revisions.add(copy.revision)
+    return len(revisions) > 1
 
 
 async def _wait_for_revision(channel: EtcdChannel, process: subprocess.Popen[bytes], log_path: Path) -> int:
