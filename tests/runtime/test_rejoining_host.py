@@ -8,6 +8,7 @@ import pytest
 
 from orbitmesh.emulation.faults import FaultRecord, LinkFaults
 from orbitmesh.protocol.lane_records import LaneRecord
+from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.host.state_directory import Manifest
 from orbitmesh.runtime.launcher import local_host
 from orbitmesh.runtime.launcher.launcher import Launcher
@@ -32,6 +33,19 @@ def test_wipe_from_before_the_launch_kills_the_node_and_keeps_its_disk(monkeypat
 
     command = asyncio.run(adopt_fault())
     assert (command.state, command.should_wipe) == ("killed", should_wipe)
+
+
+def test_etcd_member_is_starting_until_it_has_caught_up(monkeypatch):
+    monkeypatch.setattr(local_host, "fork_process", MagicMock())
+    programs, status = MagicMock(), NodeStatus("running", 99, is_ready=True)
+    programs.deployment.context.nodes.configure_mock(stores=[7], dead_satellites=frozenset())
+    programs.shared.configure_mock(pids={7: 99}, **{"statuses.read_value.return_value": status})
+    maintainer = programs.store.maintainers.get.return_value = MagicMock(reply_time=math.inf)
+    host = local_host.LocalHost(programs)
+    host._connection.close()
+    for delay_s, expected in ((-1.0, ("starting", False)), (1.0, ("running", True))):
+        maintainer.current_time = status.creation_time + delay_s
+        assert (host.get_node_status(7).state, host.get_node_status(7).is_ready) == expected
 
 
 def test_start_does_not_await_a_station_that_sees_only_an_unreachable_host():

@@ -107,7 +107,7 @@ def test_last_host_ends_its_drain_once_the_others_count_as_unreachable(launcher)
 
     signals = asyncio.Queue()
     signals.put_nowait(signal.SIGTERM)
-    shutdown = launcher._wait_for_shutdown(signals, MagicMock(drain_local_host=drain_local_host))
+    shutdown = launcher._wait_for_shutdown(signals, MagicMock(drain_local_host=drain_local_host), MagicMock())
     asyncio.run(asyncio.wait_for(shutdown, 10))
     assert not launcher._cluster.exchange.is_reachable(HOST)
 

@@ -10,7 +10,7 @@ from orbitmesh.runtime.host.ports import find_free_ports
 from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES, write_cluster_file
 from tests.store.test_cluster_disks import create_stream, wait_for_replay
 from tests.support.backups import run_command
-from tests.support.cluster import HOST_PORTS, RunningCluster, wait_until
+from tests.support.cluster import HOST_PORTS, READY_TIMEOUT_S, RunningCluster, wait_until
 
 
 @pytest.fixture
@@ -83,6 +83,17 @@ def test_export_of_one_host_is_restored_on_another_after_the_loss_of_all_members
     assert wait_for_replay(hosts[0], stream) == stream["choices"]
     assert not list(tmp_path.glob("*/state/pending-restore"))
     stop_hosts(hosts)
+
+
+def test_directory_of_a_host_that_left_first_does_not_start_beside_empty_ones(start_hosts):
+    *others, last = wait_for_hosts(start_hosts("--store=etcd"))
+    last.stop(signal.SIGTERM)
+    stop_hosts(others)
+    for host in others:
+        shutil.rmtree(host.state_directory)
+    hosts = start_hosts("--store=etcd")
+    exited = wait_until(lambda: [host for host in hosts if host.process.poll() is not None], READY_TIMEOUT_S)
+    assert "rolled back" in exited[0].wait_for_start_error()
 
 
 def test_old_embedded_store_waits_for_every_witness_although_a_peer_runs(start_hosts, tmp_path):

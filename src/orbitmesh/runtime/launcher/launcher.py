@@ -7,6 +7,7 @@ import signal
 import socket
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
@@ -44,6 +45,7 @@ from orbitmesh.runtime.launcher.node_programs import START_POLL_INTERVAL_S, Node
 from orbitmesh.runtime.launcher.priorities import SatellitePriority
 from orbitmesh.runtime.launcher.store.deployment_change import transfer_operator_records
 from orbitmesh.runtime.launcher.store.host_store import REPLACEMENT_ADVICE, HostStore, prepare_store_files
+from orbitmesh.scenario.nodes import STORE_COUNT
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.store.interface import (
     StoreClient,
@@ -51,6 +53,7 @@ from orbitmesh.store.interface import (
     StoreRefusedError,
     StoreUnavailableError,
 )
+from orbitmesh.store.retries import retry_store_call
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +64,8 @@ INCOMPLETE_PRELOAD = "incomplete"
 """A Manifest.preloaded_digest that matches no deployment."""
 SKIPPED_PRELOAD = "skipped"
 """That of a host that joined running hosts, whose satellites may still lack most of their blocks."""
+DEPARTURE_TIMEOUT_S = 5.0
+"""Covers the election that follows the stop of a leading etcd member."""
 CLEANUP_TIMEOUT_S = 5.0
 """How long a stopping launcher waits for its tasks and threads. A model's download cannot be canceled."""
 
@@ -168,6 +173,7 @@ class Launcher:
         rollouts = HostRollouts(self._cluster, self._programs.state, store, self._layout)
         ports = self._programs.ports
         api_key = self._cluster.keys.dashboard_key
+        delay_refusal = self._cluster.exchange.delay_refusal
         coroutines = [
             self._local_host.send_commands(),
             self._local_host.watch_supervisor(),
@@ -177,7 +183,7 @@ class Launcher:
             serve_admin_api(
                 self._cluster, drains, fleet, rollouts, socket.create_server(ports.admin_address), api_key
             ),
-            self._start_cluster(drains, rollouts),
+            delay_refusal(self._start_cluster(drains, rollouts)),
             self._follow_store(store, fleet),
             fleet.follow_record(),
             rollouts.follow_record(),
@@ -185,13 +191,15 @@ class Launcher:
             self._sample_counters(),
             self._follow_lateness(),
             self._programs.store.maintain_store(),
-            self._programs.disk_errors.watch_errors(lambda: self._cluster.ready_time is not None),
+            delay_refusal(
+                self._programs.disk_errors.watch_errors(lambda: self._cluster.ready_time is not None)
+            ),
         ]
         usage_errors: list[Exception] = []
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(coroutine) for coroutine in coroutines]
-                await self._wait_for_shutdown(signals, drains)
+                await self._wait_for_shutdown(signals, drains, store)
                 logger.info("stopping")
                 schedule_forced_exit(self._local_host)
                 for task in tasks:
@@ -205,7 +213,9 @@ class Launcher:
                 error = error.exceptions[0]
             raise error from None
 
-    async def _wait_for_shutdown(self, signals: asyncio.Queue[int], drains: Drains) -> None:
+    async def _wait_for_shutdown(
+        self, signals: asyncio.Queue[int], drains: Drains, store: StoreClient
+    ) -> None:
         """SIGTERM first drains a host whose cluster continues, until any further signal."""
         exchange, signal_number = self._cluster.exchange, await signals.get()
 
@@ -219,11 +229,32 @@ class Launcher:
             logger.warning("stopping without a complete drain: no other host is reachable")
 
         if signal_number == signal.SIGTERM and self._cluster.ready_time is not None and has_peers():
-            coroutines = (drains.drain_local_host(), signals.get(), wait_for_loss_of_peers())
+            coroutines = (self._leave_cluster(drains, store), signals.get(), wait_for_loss_of_peers())
             tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in tasks:
                 task.cancel()
+
+    async def _leave_cluster(self, drains: Drains, store: StoreClient) -> None:
+        """Drain this host, and then witness a write that its etcd member has missed.
+
+        Its disk then proves that the others went on, and starts no older history beside empty directories.
+        """
+        deployment, pids = self._cluster.deployment, self._programs.shared.pids
+        if not await drains.drain_local_host():
+            return
+        members = self._layout.local_nodes.intersection(self._programs.ports.etcd_members)
+        statuses = self._cluster.get_node_statuses()
+        others = [
+            node for node in self._programs.ports.etcd_members.keys() - members if statuses[node].is_ready
+        ]
+        if not members or 2 * len(others) < STORE_COUNT:
+            return
+        self._local_host.stop_stores()
+        with suppress(TimeoutError, StoreUnavailableError):  # The others may be stopping too.
+            async with asyncio.timeout(DEPARTURE_TIMEOUT_S):
+                await wait_until(lambda: not any(pids[node] for node in members), "the members to stop")
+                await retry_store_call(partial(store.execute, deployment.create_bootstrap_transactions()))
 
     async def _wait_for_prepared_hosts(self) -> None:
         cluster = self._cluster
@@ -373,7 +404,8 @@ class Launcher:
 
     def _get_unready_reason(self) -> str:
         for node, status in self._find_awaited_nodes().items():
-            if reason := status.report.details.get("unavailable_reason"):
+            details = status.report.details
+            if reason := details.get("unavailable_reason") or details.get("waiting_reason"):
                 return f": at {self._cluster.deployment.context.nodes.get_name(node)}, {reason}"
         return ""
 

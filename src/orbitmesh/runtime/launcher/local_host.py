@@ -17,6 +17,7 @@ from orbitmesh.emulation.faults import (
     NodeState,
     list_affected_nodes,
 )
+from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.protocol.environment import MAX_STARVED_SHARE
 from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.runtime.common.station_status import StationStatuses
@@ -188,6 +189,9 @@ class LocalHost:
             return NodeStatus(state)
         if status is None or status.pid != pid:
             return NodeStatus("starting" if state == "running" else state, pid)
+        if state == status.state == "running" and self._is_member_behind(node, status):
+            report = NodeReport(details={"waiting_reason": "it has yet to catch up with a quorum of members"})
+            return msgspec.structs.replace(status, state="starting", is_ready=False, report=report)
         if state == status.state == "running" and self._get_silence_duration(node, status) > STATUS_TIMEOUT_S:
             return msgspec.structs.replace(status, state="unresponsive")
         return status if state == "running" else msgspec.structs.replace(status, state=state, is_ready=False)
@@ -232,6 +236,13 @@ class LocalHost:
 
     def _get_statuses(self, nodes: frozenset[int]) -> dict[int, NodeStatus]:
         return self._station_statuses.merge_statuses({node: self.get_node_status(node) for node in nodes})
+
+    def _is_member_behind(self, node: int, status: NodeStatus) -> bool:
+        """An etcd member publishes its status before it starts, and may then copy the store for minutes."""
+        if node not in self._stores:
+            return False
+        maintainer = self._programs.store.maintainers.get(self._programs.get_name(node))
+        return maintainer is not None and maintainer.current_time < status.creation_time
 
     def _get_silence_duration(self, node: int, status: NodeStatus) -> float:
         """A store publishes only one status. A hung embedded store appears in store_error instead."""

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from importlib import metadata
 
 import aiohttp
@@ -121,11 +121,22 @@ class PeerExchange:
                     for poll in polls:
                         poll.cancel()
         except UsageError:
-            # The other hosts then see the difference too, and do not take this one for lost.
-            await asyncio.sleep(REFUSAL_POLL_COUNT * self._poll_interval_s)
+            await self._wait_for_polls()
             raise
         finally:
             await runner.cleanup()
+
+    async def delay_refusal(self, step: Awaitable[None]) -> None:
+        """Run a step of the start, and keep answering for a while if it raises UsageError."""
+        try:
+            await step
+        except UsageError:
+            await self._wait_for_polls()
+            raise
+
+    async def _wait_for_polls(self) -> None:
+        """The other hosts then find the reason for a refusal too, and do not take this one for lost."""
+        await asyncio.sleep(REFUSAL_POLL_COUNT * self._poll_interval_s if self.peers else 0)
 
     async def collect_timelines(self, id_prefix: str) -> tuple[list[PublishedTimeline], list[str]]:
         """Return the matching timelines of all hosts, and the names of the hosts that did not answer."""

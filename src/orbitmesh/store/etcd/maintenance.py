@@ -33,6 +33,8 @@ class MemberMaintainer:
         self._reclaim_channel = EtcdChannel([member.client_address], tls, RECLAIM_TIMEOUT_S)
         self.reply_time = 0.0
         """The monotonic time at which the member last answered."""
+        self.current_time = 0.0
+        """The monotonic start time of the last check that found the member with every committed write."""
         self._next_reclaim_time = 0.0
         self._is_peer_url_current = False
 
@@ -47,10 +49,11 @@ class MemberMaintainer:
                 await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
     async def _check_member(self) -> None:
-        previous_inode = self._disk.get_previous_inode()
+        check_time, previous_inode = time.monotonic(), self._disk.get_previous_inode()
         status = await self._channel.call_method("Maintenance/Status", {}, requires_leader=False)
         self.reply_time = time.monotonic()
         await check_store_version(self._channel, self._witness.table)
+        self.current_time = check_time
         if not self._is_peer_url_current:
             await update_peer_url(self._channel, self._member)
             self._is_peer_url_current = True
