@@ -43,7 +43,8 @@ def test_every_flipped_bit_is_detected(entry, caplog, request):
     caplog.set_level(logging.CRITICAL)
     station.create_stream(KEYED_REQUEST)
     cluster.run_for(2)
-    ((key, value),) = [item for item in cluster.read_values("").items() if entry in item[0]]
+    entries = cluster.read_values("").items()
+    ((key, value),) = [(key, value) for key, value in entries if entry in key and not key.endswith("/copy")]
     for index in range(8 * len(value)):
         cluster.store.execute([Transaction(writes={key: flip_bit(value, index)})])
         client = station.create_stream(KEYED_REQUEST)
@@ -414,6 +415,33 @@ def test_idempotency_key_is_free_if_the_station_dies_after_an_unconfirmed_claim(
     retry = FakeStation(cluster).create_stream(OTHER_BODY_REQUEST)
     cluster.run_for(60)
     assert (refused.ending, retry.ending) == ("store_unavailable", ("length", 3))
+
+
+def test_resume_confirms_the_claim_of_a_station_that_died_after_sending_the_id(cluster, station):
+    behaviors, healthy_behavior = {0: (0.025, 0.05), 1: (0.025, 0.05)}, cluster.draw_store_behavior
+    cluster.draw_store_behavior = lambda: behaviors.get(int(cluster.now / 0.04), (None, None))
+    client = station.create_stream(KEYED_REQUEST)
+    cluster.run_for(0.15)
+    station.is_running, cluster.draw_store_behavior = False, healthy_behavior
+    assert cluster.read_keys(f"streams/{client.stream_id}/claim")
+    other_station = FakeStation(cluster)
+    other_station.prefill_s = 8
+    resumed = other_station.resume_stream(client.stream_id)
+    conflicting = other_station.create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(7)
+    assert (resumed.tokens, conflicting.ending) == ([], "idempotency_conflict")
+
+
+def test_idempotency_key_whose_entry_has_a_damaged_name_keeps_its_stream(cluster, station):
+    first = station.create_stream(KEYED_REQUEST)
+    cluster.run_for(10)
+    entries = cluster.read_values("idempotency/")
+    key = min(entries)
+    entries[key[:-1] + "x"] = entries.pop(key)
+    cluster.store.execute([Transaction(delete_prefixes=(key,)), Transaction(writes=entries)])
+    conflicting, repeat = map(station.create_stream, (OTHER_BODY_REQUEST, KEYED_REQUEST))
+    cluster.run_for(10)
+    assert (conflicting.ending, repeat.stream_id) == ("idempotency_conflict", first.stream_id)
 
 
 def test_refused_and_accepted_claims_leave_equal_entries_if_the_station_dies():

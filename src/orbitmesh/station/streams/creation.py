@@ -9,7 +9,7 @@ from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.entries import Conditions, StreamEntries
 from orbitmesh.station.streams.errors import NO_LINK, fail_on_exception, report_exception
 from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
-from orbitmesh.station.streams.idempotency import KeyLookup, SavedStream
+from orbitmesh.station.streams.idempotency import KeyLookup, SavedStream, create_free_conditions
 from orbitmesh.station.streams.records import StreamRecord, get_idempotency_key
 from orbitmesh.station.streams.replay import MODEL_RETIRED, StreamRegistry
 from orbitmesh.station.streams.services import GenerationHandle, StreamServices
@@ -50,7 +50,7 @@ class StreamCreation:
             ),
         )
         self._idempotency_key = key = get_idempotency_key(request)
-        self._key_conditions = key_conditions or ({key: None} if key else {})
+        self._key_conditions = key_conditions or (create_free_conditions(key) if key else {})
         self._active_until = max(services.get_lease_end(), request.retained_until)
         self._generation: GenerationHandle | None = None
         self._stream: GenerationListener | None = None

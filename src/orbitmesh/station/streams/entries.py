@@ -24,6 +24,7 @@ from orbitmesh.station.streams.records import (
     decode_token,
     encode_struct,
     encode_text,
+    get_copy_key,
     get_idempotency_key,
     get_retention_key,
 )
@@ -117,7 +118,10 @@ class StreamEntries:
         return Transaction(
             conditions={self._status_key: _OPEN, **key_conditions},
             writes={
-                idempotency_key: encode_text(idempotency_key, self.stream_id),
+                **{
+                    key: encode_text(key, self.stream_id)
+                    for key in (idempotency_key, get_copy_key(idempotency_key))
+                },
                 self.claim_key: attempt_id,
                 retention_key: encode_text(retention_key, idempotency_key),
                 **self._encode_activity(active_until),
@@ -155,7 +159,7 @@ class StreamEntries:
     def build_read_page(
         self, first_number: int, page_size: int, includes_request: bool = False
     ) -> Transaction:
-        request_keys = (self.request_key,) if includes_request else ()
+        request_keys = (self.request_key, self.claim_key) if includes_request else ()
         usage_keys = (self.pending_usage_key, self.counted_usage_key)
         pack_keys = map(self.get_pack_key, _list_block_starts(first_number, first_number + page_size))
         return Transaction(

@@ -5,14 +5,21 @@ A refusal writes nothing, so the key is free whichever station is lost.
 """
 
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from orbitmesh.protocol.streams import StreamError, StreamRequest
-from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, TransactionResult
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction, TransactionResult
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.entries import Conditions, StreamEntries
 from orbitmesh.station.streams.errors import fail_on_exception
 from orbitmesh.station.streams.group_commit import RETRY_DELAY_S
-from orbitmesh.station.streams.records import STREAM_ID_PATTERN, StreamRecord, decode_text
+from orbitmesh.station.streams.records import (
+    STREAM_ID_PATTERN,
+    StreamRecord,
+    decode_text,
+    encode_text,
+    get_copy_key,
+)
 from orbitmesh.station.streams.replay import IDEMPOTENCY_CONFLICT, Replay, StreamRegistry, decode_record
 from orbitmesh.station.streams.services import StreamServices
 
@@ -22,6 +29,10 @@ REPEAT_TIMEOUT_S = 1.0
 """A repeat waits this long for the confirmation, after which it needs no admission of its own."""
 
 SavedStream = tuple[StreamEntries, StreamRecord]
+
+
+def create_free_conditions(key: str) -> Conditions:
+    return {key: None, get_copy_key(key): None}
 
 
 class KeyLookup:
@@ -53,15 +64,22 @@ class KeyLookup:
     @fail_on_exception
     def read_owner(self, values: Mapping[str, bytes]) -> None:
         """values is the result of a read of the key."""
-        if (value := values.get(self._key)) is None:
-            self._start_creation({self._key: None}, None)
-            return
-        entries = StreamEntries(decode_text(self._key, value, STREAM_ID_PATTERN))
-        self._services.committer.submit_transaction(
-            entries.build_read_claim(self._key),
-            lambda result: self._handle_owner(entries, value, result),
-            self.fail,
-        )
+        key, copy_key = self._key, get_copy_key(self._key)
+        submit_transaction = self._services.committer.submit_transaction
+        if (value := values.get(key)) is not None:
+            entries = StreamEntries(decode_text(key, value, STREAM_ID_PATTERN))
+            submit_transaction(
+                entries.build_read_claim(key), partial(self._handle_owner, entries, value), self.fail
+            )
+        elif (copy := values.get(copy_key)) is not None:
+            repair = Transaction(
+                conditions={key: None, copy_key: copy},
+                writes={key: encode_text(key, decode_text(copy_key, copy, STREAM_ID_PATTERN))},
+                read_prefixes=(key,),
+            )
+            submit_transaction(repair, lambda result: self.read_owner(result.values), self.fail)
+        else:
+            self._start_creation(create_free_conditions(key), None)
 
     @fail_on_exception
     def _handle_owner(self, entries: StreamEntries, value: bytes, result: TransactionResult) -> None:

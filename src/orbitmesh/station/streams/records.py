@@ -122,6 +122,11 @@ def get_idempotency_entry_key(scope: str, idempotency_key: str) -> str:
     return "idempotency/" + hashlib.sha256(_encode((scope, idempotency_key))).hexdigest()
 
 
+def get_copy_key(idempotency_key: str) -> str:
+    """A damaged key looks absent, so the entry has a copy. A read or a deletion of its prefix covers both."""
+    return idempotency_key + "/copy"
+
+
 def get_retention_key(stream_id: str, wall_time: float) -> str:
     return f"{RETENTION_PREFIX}{max(0, int(wall_time)):012d}/{stream_id}"
 

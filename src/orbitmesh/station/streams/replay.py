@@ -103,6 +103,8 @@ class Replay:
             result.values, self._get_first_number(), self._get_page_size()
         ):
             self._record = record
+            if self._entries.claim_key in result.values and not page.tokens:  # A client has the stream's id.
+                self._services.committer.submit_transaction(self._entries.build_confirmation())
             self._services.trace_names.name_earlier_tokens(page.tokens)
             self._send_page(record, page)
         else:
