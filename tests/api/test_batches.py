@@ -9,6 +9,7 @@ from unittest.mock import patch
 import pytest
 
 from orbitmesh.api import limits
+from orbitmesh.api.openai.parsing import Origin, RequestParser
 from orbitmesh.protocol.transactions import Transaction
 from tests.station.test_usage import read_usage
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body
@@ -205,3 +206,11 @@ def test_first_choice_is_renewed_when_another_is_resumed_by_id(stations):
     with patch.object(stations[1].streams, "renew_stream") as renew_stream:
         stations[1].client.get(f"{PATH}/{second_id}").raise_for_status()
     renew_stream.assert_any_call(first_id.removeprefix("cmpl-"))
+
+
+def test_first_choice_has_the_highest_usage_of_the_others(tiny_model):
+    body = json.dumps({"prompt": [[1, 2], [1, 2, 3]], "n": 2, "max_tokens": 10}).encode()
+    generation = RequestParser(tiny_model.tokenizer, 100, 32_000).parse_completion(
+        body, False, Origin("", None)
+    )
+    assert [request.other_choices_token_count for request in generation.requests] == [3 + 3 * 10, 0, 0, 0]

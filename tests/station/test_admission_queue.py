@@ -273,6 +273,17 @@ def test_tokens_per_day_refuses_new_requests_and_no_resume():
     assert [item.state for item in mesh.generations] == ["insufficient_quota", "running", "running"]
 
 
+@pytest.mark.parametrize(("token_count", "expected"), [(59, "running"), (60, "insufficient_quota")])
+def test_other_choices_must_fit_in_the_rest_of_tokens_per_day(token_count, expected):
+    mesh = SlotMesh(20, Account("a", tokens_per_day=100))
+    mesh.accounts.daily_token_counts = {"a": 40}
+    request = StreamRequest(
+        prompt_token_ids=(1,), max_tokens=999, scope="a", other_choices_token_count=token_count
+    )
+    mesh.queues[0].submit_generation(generation := FakeGeneration(request, False, 1))
+    assert generation.state == expected
+
+
 def test_tokens_per_day_spares_the_later_choices_of_an_admitted_request():
     mesh = SlotMesh(20, Account("a", tokens_per_day=100))
     mesh.accounts.daily_token_counts = {"a": 100}

@@ -73,6 +73,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     choice_index: int = 0
     """The stream's index among its request's choices. The admission of choice 0 admits the request."""
     choice_count: int = 1
+    other_choices_token_count: int = 0
+    """In choice 0, the most tokens that the other choices can add to the usage."""
     first_choice_id: str = ""
     """In a later choice, the stream id of choice 0, whose lease retains all choices."""
     repeats_prompt: bool = False

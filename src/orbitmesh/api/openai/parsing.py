@@ -22,6 +22,7 @@ from orbitmesh.model.sampling_options import MAX_PROMPT_LOGPROB_COUNT, SamplingO
 from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.protocol.tiers import ServiceTier
+from orbitmesh.station.streams.usage_records import count_stream_usage
 
 DEFAULT_COMPLETION_TOKENS = 16
 
@@ -151,6 +152,9 @@ class RequestParser:
                         sampling=replace(sampling, seed=offset_seed(sampling.seed, choice_index)),
                     )
                 )
+        usages = (count_stream_usage(request, 0, request.max_tokens) for request in requests[1:])
+        token_count = sum(usage.prompt_tokens + usage.completion_tokens for usage in usages)
+        requests[0] = replace(requests[0], other_choices_token_count=token_count)
         return Generation(requests, body.n, body.stream, constraints.grammars)
 
     def _create_request(

@@ -207,10 +207,15 @@ class AdmissionQueue(Generic[Generation]):
             return None
         if self._accounts.daily_token_counts is None:
             return USAGE_UNKNOWN
-        if self._accounts.daily_token_counts.get(account.name, 0) < account.tokens_per_day:
+        remaining_count = account.tokens_per_day - self._accounts.daily_token_counts.get(account.name, 0)
+        if (other_count := generation.request.other_choices_token_count) < remaining_count:
             return None
+        limit = f"tokens_per_day={account.tokens_per_day}"
         message = (
-            f"This API key has reached its tokens_per_day={account.tokens_per_day}. Retry after 00:00 UTC."
+            f"This API key has {remaining_count} of its {limit} left, and the choices after the first "
+            f"can use {other_count}. Lower n or max_tokens, or send fewer prompts."
+            if remaining_count > 0
+            else f"This API key has reached its {limit}. Retry after 00:00 UTC."
         )
         return StreamError("insufficient_quota", message)
 
