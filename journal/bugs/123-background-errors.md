@@ -16,4 +16,4 @@ A poll at another station finds a deterministic error again through its takeover
 `internal_error`, and so required the bug. It now stops a second server. Both reproduction scripts, `background_response_hides_permanent_error` and
 `background_response_stops_at_drained_station`, exit 0: the second poll has the 400, and the drained station's response ends with its 400 tokens.
 
-**Not changed.** If its station is lost or drained, a response that nobody polls or resumes stays paused. Continuing it needs an index of such streams in the store.
+**Later,** a response that nobody polls [was continued too](background-response-orphaned.md).

@@ -22,6 +22,7 @@ from tests.support.planning import TINY_SHAPE, create_activations
 PIN_PATH = Path(__file__).parents[1] / "data" / "protocol.json"
 STRUCT_MODULES = (
     *(f"protocol.{module.name}" for module in pkgutil.iter_modules(protocol.__path__)),
+    "api.background_leases",
     "api.batch.records",
     "runtime.host.shared_timelines",
     "runtime.launcher.model_exchange",

@@ -2,32 +2,40 @@
 
 import asyncio
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from orbitmesh.api import limits
+from orbitmesh.api.background_leases import BackgroundLeases
 from orbitmesh.api.background_positions import PositionTable
+from orbitmesh.api.batch.record_store import RecordStore
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.connection import Connection, EnterNode
 from orbitmesh.api.http.fair_sharing import FairPool
 from orbitmesh.api.metrics import StationMetrics
-from orbitmesh.api.station_interface import StreamService
+from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.http_codes import get_retry_delay
 
 
 class BackgroundStreams:
     def __init__(
         self,
-        streams: StreamService,
+        station: StationInterface,
         enter_node: EnterNode,
         metrics: StationMetrics,
         time_scale: float,
         positions: PositionTable,
     ) -> None:
-        self._streams = streams
+        self._streams = station.streams
+        self._find_unavailable_reason = partial(enter_node, station.find_unavailable_reason)
+        self._leases = BackgroundLeases(RecordStore(station, enter_node))
         self._connect = partial(Connection, enter_node=enter_node, metrics=metrics, time_scale=time_scale)
         self._slots = FairPool(limits.MAX_BACKGROUND_COUNT, "background responses")
         self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._scopes: dict[str, str] = {}
+        """By the ids of _tasks."""
         self._positions = positions
 
     @property
@@ -43,13 +51,39 @@ class BackgroundStreams:
     async def keep_generating(self, stream_id: str, scope: str, slot: ExitStack | None = None) -> None:
         """Return once the caller can disconnect without suspending the stream. Raises ApiError."""
         if stream_id not in self._tasks:
-            resources, is_attached = slot.pop_all() if slot else self.reserve_slot(scope), asyncio.Event()
-            resources.callback(self._tasks.pop, stream_id)
-            task = self._tasks[stream_id] = asyncio.create_task(
-                self._follow_stream(stream_id, scope, is_attached)
-            )
-            task.add_done_callback(lambda _: resources.close())
-            await is_attached.wait()
+            await self._start_task(stream_id, scope, slot).wait()
+            await self._leases.renew_lease(self._scopes)
+
+    async def maintain_leases(self, may_take_over: bool) -> None:
+        """Run until canceled. A station that cannot serve lets its lease expire."""
+        while True:
+            await asyncio.sleep(limits.BACKGROUND_LEASE_TIMEOUT_S / 3)
+            if self._find_unavailable_reason() is None:
+                with suppress(ApiError):
+                    await self._leases.renew_lease(self._scopes)
+                    if may_take_over:
+                        await self._take_over_streams()
+
+    async def _take_over_streams(self) -> None:
+        """The streams for which this process has no slot stay in their lease, which expires again."""
+        async for lease in self._leases.take_expired_leases():
+            for stream_id, scope in lease.streams:
+                if stream_id not in self._tasks:
+                    with suppress(ApiError):
+                        self._start_task(stream_id, scope, None)
+            remaining = tuple(item for item in lease.streams if item[0] not in self._tasks)
+            await self._leases.renew_lease(self._scopes)
+            await self._leases.replace_lease(lease, replace(lease, streams=remaining))
+
+    def _start_task(self, stream_id: str, scope: str, slot: ExitStack | None) -> asyncio.Event:
+        """Return an event that is set once the task has a connection."""
+        resources, is_attached = slot.pop_all() if slot else self.reserve_slot(scope), asyncio.Event()
+        resources.callback(self._tasks.pop, stream_id)
+        resources.callback(self._scopes.pop, stream_id)
+        task = asyncio.create_task(self._follow_stream(stream_id, scope, is_attached))
+        self._tasks[stream_id], self._scopes[stream_id] = task, scope
+        task.add_done_callback(lambda _: resources.close())
+        return is_attached
 
     async def handle_poll(self, stream_id: str, scope: str, token_count: int) -> None:
         """Continue a stream that has stopped growing, and raise ApiError if this station cannot."""

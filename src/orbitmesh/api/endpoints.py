@@ -80,7 +80,7 @@ class Endpoints:
             scheduler,
             FairWorker(),
             FairPool(limits.MAX_BUFFERED_BYTES, "buffered bytes"),
-            BackgroundStreams(station.streams, enter_node, self.metrics, time_scale, positions),
+            BackgroundStreams(station, enter_node, self.metrics, time_scale, positions),
         )
         self._saved_responses = SavedResponses(self._context, station.streams, self._parser)
         self._model_fields = {

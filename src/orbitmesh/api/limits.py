@@ -44,6 +44,8 @@ PARSE_QUEUE_TIMEOUT_S = 5.0
 """The time that a request may wait for its parsing and for the compilation of its schemas, in total."""
 BACKGROUND_TAKEOVER_S = 10.0
 """A station continues a background response in which its polls have found no new token for this long."""
+BACKGROUND_LEASE_TIMEOUT_S = 15.0
+"""Without polls, it continues those of a process that has not renewed its lease for this long."""
 BACKGROUND_RETRY_TIMEOUT_S = 600.0
 IDLE_TIMEOUT_S = 75
 SLOW_READER_TIMEOUT_S = 10.0

@@ -56,6 +56,7 @@ async def serve_api(
         coroutines.append(_wait_until_unused(station, sharing, endpoints.context.background))
     else:
         coroutines.append(batch_runner.run_batches())
+    coroutines.append(endpoints.context.background.maintain_leases(not isinstance(sharing, SocketReceiver)))
     if shared_metrics:
         coroutines.append(shared_metrics.publish_periodically(endpoints.collect_metrics))
     tasks = list(map(asyncio.create_task, coroutines))
