@@ -64,4 +64,3 @@ A tester who wrote none of it then changed the fleet of `small` with 4 layers un
 
 - No band is created while serving. Satellites of a ring that the first placement omitted only relay.
 - A fixed lane closes before it is repaired. A retirement that touches every lane, such as a whole plane, is refused and must be split. A cluster with one lane can retire only satellites outside it.
-- The disk of an added satellite stays if it is retired while its host is down.

@@ -20,7 +20,7 @@ absent, and the last one creates it. That one condition makes a repeat, a late w
 | A `pending-restore` of an earlier release | Load it; or exit | Exit, with the command that stages it again. It may have been loaded already, and the list that showed this is gone |
 
 Each start also saves the store's counter in `state.json`, and a restore adds the gap to the higher of the two. Without that, [a second restore reused the epochs of the first](bugs/second-restore-reuses-epochs.md).
-Restores of one backup in separate directories still start at the same epoch. They are different stores, and no stream passes from one to the other.
+The wall clock is a further floor, which separates restores in different directories.
 
 **Rejected: inferring the model of a backup of 022d613 from its newest stream.** A rollout with no later stream would give the earlier model, silently.
 

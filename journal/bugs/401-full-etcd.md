@@ -17,4 +17,6 @@ A backup whose entries exceed the quota is refused before any deletion.
 **Tests.** `tests/station/test_retention.py` refuses every write while 33 streams generate, which makes the trigger certain, and checks the usage afterwards. `test_restore_frees_a_full_store_and_marks_it_meanwhile` uses real members.
 Both failed on 022d613. The reproduction scripts `full_etcd_never_recovers` and `restore_never_finishes` exit 0. Following the manual's other remedy showed [a further bug](previous-deployment-after-full-store.md).
 
-**Not covered.** By the code, a store that is both stale and full cannot be accepted, because a new generation is a write. It needs a higher quota for that start.
+**A store that is both stale and full** (bug 534) could not be accepted, because a new generation was a write. Since [store ids](../store-id.md), the acceptance is an export and a restore, and writes nothing to the old store.
+Measured once each on real processes, with a quota of 6 MB that was filled with entries that never expire: with values of 30 kB, the start was ready in 15 s and replayed its stream. With values of 150 bytes, the restore finished,
+and the new store was full, so the start waited for streams to expire and said so, as it does for any full store. `test_full_etcd_is_exported_and_its_loss_can_be_accepted` covers the export.

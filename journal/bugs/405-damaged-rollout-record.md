@@ -14,4 +14,4 @@ The same mistake was in the repair of a lane's record, which returned the lane t
 
 **Rerun.** The reproduction script `damaged_rollout_record_blocks_start` exits 0.
 
-**Limit.** A rebuilt record loses a deploy or a cancellation that had changed no lane yet. If lanes have both models, `deployment.error` says that it was rebuilt.
+**Limit,** now only if [its copy](511-damaged-operator-records.md) is damaged too. A rebuilt record loses a deploy or a cancellation that had changed no lane yet. If lanes have both models, `deployment.error` says that it was rebuilt.

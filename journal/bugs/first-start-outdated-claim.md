@@ -1,13 +1,9 @@
-# Open: at a first start, a launcher can mistake the new store for a lost one
+# Bug 527: at a first start, launchers mistook the new store for a lost one
 
-**Found by** [run 3 of `lumara-4x` on real machines](../scaling.md#run-3-after-the-fix-of-the-collapse). All 74 state directories were empty. 15 launchers logged the new store's id, and exited with
-`the store ... is empty or partly restored, and no host has its pending-restore`. The other 59 waited for them. The two earlier clusters, on older commits, had no such exit. No data is lost, but the message's advice is wrong.
+**Found by** [run 3 of `lumara-4x` on real machines](../scaling.md#run-3-after-the-fix-of-the-collapse). 15 of 74 launchers with empty directories exited with `the store ... is empty or partly restored`, and 31 of 85 in a later run.
 
-**Cause,** from the code and the test. The machines' claims were not logged. `choose_store` follows any open host, and only the first host has the pending restore.
-A launcher that learns the id from another follower still has the first host's claim from before it opened the store. `ensure_initialized` then finds an empty store and no claim with `has_pending_restore`.
+**Cause,** from the code and the test. The machines' claims were not logged. Only the first host has the pending restore. A launcher that learned the id from another follower still had the first host's earlier claim, so it found an empty store and nobody who would initialize it.
 
-**Workaround.** Run the same command again on those hosts. All 15 were ready 42 to 46 s later.
+**Fix.** It also waits while the first host's claim names no store. No other host can gain a pending restore during a start. Waiting for every claim that is not open would turn the error for a lost store into a hang whenever a peer exits early.
 
-**A possible fix,** not tried: also wait while any peer's claim is not open.
-
-**Test.** `test_host_that_learns_a_new_store_from_a_follower_waits_for_its_initialization` in `tests/store/test_store_isolation.py`, an expected failure.
+**Test.** `test_host_that_learns_a_new_store_from_a_follower_waits_for_its_initialization` was an expected failure. The fix has not run on many machines.

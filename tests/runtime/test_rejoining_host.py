@@ -10,6 +10,7 @@ from orbitmesh.emulation.faults import FaultRecord, LinkFaults
 from orbitmesh.protocol.lane_records import LaneRecord
 from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.host.state_directory import Manifest
+from orbitmesh.runtime.launcher import cluster as cluster_module
 from orbitmesh.runtime.launcher import local_host
 from orbitmesh.runtime.launcher.launcher import Launcher
 
@@ -141,3 +142,16 @@ def test_wait_for_blocks_ends_once_each_satellite_that_can_fetch_has_been_comple
     host.get_node_status = lambda node: MagicMock(**{"report.details": details.get(node, [{}]).pop(0)})
     asyncio.run(asyncio.wait_for(launcher._wait_for_blocks(), 60))
     assert details == {0: [], 1: []}
+
+
+def test_hosts_with_different_model_names_have_different_configurations(monkeypatch):
+    for name in ("PlanHistory", "PeerExchange", "StatusBuilder"):
+        monkeypatch.setattr(cluster_module, name, MagicMock())
+    programs, layout, digests = MagicMock(), MagicMock(), []
+    programs.deployment.checkpoint.tokenizer.get_settings.return_value = {}
+    for name in ("first", "first", "renamed"):
+        programs.deployment.checkpoint.config.name = name
+        digests.append(
+            cluster_module.Cluster(programs, layout, MagicMock(), MagicMock())._configuration_digest
+        )
+    assert digests[0] == digests[1] != digests[2]
