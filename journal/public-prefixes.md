@@ -34,8 +34,8 @@ The stations have a rank for each prefix. One announces its refresh every second
 because two refreshes cost only time. The first version started at once after reading the store. A short prefix could then be complete before the other stations had read it, so they ignored
 the announcement, and the first refresh now waits one poll. Each refresh has a new stream id: the same id would name its own, possibly lost, rows, and not those of the users.
 
-The store keeps messages and no token ids. A rollout cannot change the tokenizer, but a restart can. A station encodes each prefix once, in 20 ms for 1,500 tokens and 57 ms for 7,000,
-and matches a request against four such prefixes in 0.07 and 0.2 ms (measured). A template that prints the date into the prefix therefore matches only up to the date from the next day on, until the station restarts.
+The store keeps messages and no token ids. A rollout cannot change the tokenizer, but a restart can. A station encodes each prefix in 20 ms for 1,500 tokens and 57 ms for 7,000,
+and matches a request against four such prefixes in 0.07 and 0.2 ms (measured). It does so again [when the template's text changes](bugs/629-cached-rows-unused.md#dates).
 
 ## Measured on real processes
 

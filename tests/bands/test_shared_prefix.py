@@ -15,6 +15,7 @@ from orbitmesh.protocol.kv_messages import (
 from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, StreamRequirements
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands.kv.lane_holders import LaneHolders
+from orbitmesh.station.bands.prefill.running_prefills import MIN_SHARED_ROW_COUNT
 from orbitmesh.station.bands.scheduler import lane_allocator
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget, count_member_layers
 from tests.support.kv_pages import get_cache
@@ -119,14 +120,27 @@ def test_mirror_that_leaves_the_placement_finishes_its_copy_of_a_prefix(tiny_mod
     assert mirrors and released_counts == dict.fromkeys(mirrors, len(prefix))
 
 
-def test_simultaneous_prompts_compute_their_prefix_once(tiny_model):
+@pytest.mark.parametrize("tier", ["priority", "default", "flex"])
+def test_simultaneous_prompts_compute_their_prefix_once(tiny_model, tier):
     cluster = start_bands(tiny_model)
-    streams = [open_user(cluster, index) for index in range(3)]
+    streams = [open_user(cluster, index, service_tier=tier) for index in range(3)]
     other_key = open_user(cluster, 3, scope="other")
     for stream in (*streams, other_key):
         stream.check_reply()
     assert sorted(stream.cached_count for stream in streams) == [0, len(PREFIX), len(PREFIX)]
     assert other_key.cached_count == 0
+
+
+@pytest.mark.parametrize("tiers", [("default", "priority"), ("flex", "default")])
+def test_prompt_continues_the_job_of_a_later_tier_which_then_waits_for_it(tiny_model, tiers):
+    cluster, prefix = start_bands(tiny_model, "board.gflops=7.28"), create_token_ids(640)
+    first = open_user(cluster, 0, prefix, service_tier=tiers[0])
+    cluster.run_for(2)
+    second = open_user(cluster, 1, prefix, service_tier=tiers[1])
+    for stream in (first, second):
+        stream.check_reply()
+    assert 0 < second.cached_count < len(prefix) - MIN_SHARED_ROW_COUNT
+    assert first.cached_count == len(prefix)
 
 
 @pytest.mark.parametrize("is_killed", [False, True])

@@ -1,14 +1,18 @@
 """Every key reuses a public prefix and nothing else of other keys, and the prefix stays cached."""
 
+from datetime import datetime
 from random import Random
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from orbitmesh.bench.public_prefix import add_simulated_prefix
 from orbitmesh.errors import UsageError
 from orbitmesh.model.text.vocabulary import create_prompt
 from orbitmesh.protocol.public_prefix_messages import PrefixRefresh
 from orbitmesh.protocol.public_prefixes import PREFIX_ENTRY_PREFIX, PublicPrefix
+from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.common.public_prefixes import (
     MAX_PREFIX_COUNT,
@@ -80,6 +84,50 @@ def test_removed_prefix_is_neither_shared_nor_refreshed(cluster, prefix, prompt,
     assert count_cached_tokens(cluster, prompt, "a") == 0
     cluster.run_for(2 * REFRESH_INTERVAL_S)
     assert not refreshes and not cluster.find_leaks()
+
+
+@pytest.mark.parametrize("layout", ["lanes", "bands"])
+@pytest.mark.parametrize("private_count", [4, 40])
+def test_conversation_keeps_its_rows_across_changes_of_its_prefix(
+    tiny_model, prefix, prompt, layout, private_count
+):
+    cluster = start_mesh(tiny_model, None, f"service.layout={layout}")
+    context = list(prompt[: PUBLIC_ROW_COUNT + private_count])
+
+    def count_recomputed_rows():
+        stream = open_stream(cluster, (*context, 300), 2, len(context) % 3, scope="a")
+        stream.check_reply()
+        cluster.run_for(20)
+        count = len(context) - 1 - stream.cached_count
+        context.extend((300, *(token.token_id for token in stream.tokens)))
+        return count
+
+    count_recomputed_rows()
+    add_simulated_prefix(cluster, prefix)
+    assert count_recomputed_rows() == 0
+    assert count_cached_tokens(cluster, context, "b") == PUBLIC_ROW_COUNT
+    cluster.store.execute([create_removal(read_values(cluster), prefix.compute_id())])
+    cluster.run_for(2)
+    assert count_recomputed_rows() == 0
+    assert count_cached_tokens(cluster, context, "c") == 0
+    index = cluster.get_node(cluster.nodes.stations[0])._generator._prefixes
+    request = StreamRequest(prompt_token_ids=tuple(context), max_tokens=1, scope="a")
+    last_id = index.find_prefix(request, context, bool).location.stream_id
+    public_request = replace(request, scope="d", public_row_count=PUBLIC_ROW_COUNT)
+    assert not index.find_prefix(public_request, context, lambda location: location.stream_id == last_id)
+
+
+def test_prefix_follows_the_date_that_its_template_inserts(tiny_model, prefix, monkeypatch):
+    tokenizer, clock = tiny_model.tokenizer, Mock(now=Mock(return_value=datetime(2030, 1, 1)))
+    monkeypatch.setattr("transformers.utils.chat_template_utils.datetime", clock)
+    template = "{{ strftime_now('%A') }} " + tokenizer._tokenizer.chat_template
+    monkeypatch.setattr(tokenizer._tokenizer, "chat_template", template)
+    cluster = start_mesh(tiny_model, None)
+    add_simulated_prefix(cluster, prefix)
+    clock.now.return_value = datetime(2030, 1, 2)
+    cluster.run_for(REFRESH_INTERVAL_S / 2)
+    prompt = (*prefix.encode_tokens(tokenizer), *create_token_ids(8))
+    assert count_cached_tokens(cluster, prompt, "a") == PUBLIC_ROW_COUNT
 
 
 def test_unused_prefix_outlasts_the_cache_lifetime_with_one_refresh_per_interval(

@@ -33,6 +33,7 @@ class PrefillStarted(Message):
     time: float
     digests: tuple[int, ...]
     """One for each block of the prompt."""
+    tier: int
 
 
 class PrefillQuery(Message):
@@ -51,7 +52,7 @@ class CachedPrefixes(Message):
 
     location: StreamLocation
     digests: tuple[int, ...]
-    """Of prefixes of the stream's token ids, from the shortest to that of all its rows."""
+    """Of prefixes of the stream's token ids, of which the last is that of all its rows."""
     is_running: bool
     superseded_ids: tuple[str, ...]
     """Stopped streams whose rows this one includes."""

@@ -39,11 +39,15 @@ class PublicPrefix(msgspec.Struct, frozen=True):
 
     def encode_tokens(self, tokenizer: Tokenizer) -> list[int]:
         """Return the tokens that start every chat that continues these messages. Raises UsageError."""
-        prompts = [
-            tokenizer.encode_chat([*self.messages, {"role": "user", "content": text}], tools=self.tools)
-            for text in ("a", "?")
-        ]
+        prompts = [tokenizer.encode_chat(self._create_chat(text), tools=self.tools) for text in ("a", "?")]
         return prompts[0][: count_common_tokens(*map(np.array, prompts))]
+
+    def render_text(self, tokenizer: Tokenizer) -> str | None:
+        """Return a text that changes with encode_tokens, as it does if the template inserts the date."""
+        return tokenizer.render_chat(self._create_chat("a"), self.tools)
+
+    def _create_chat(self, user_text: str) -> list[dict[str, Any]]:
+        return [*self.messages, {"role": "user", "content": user_text}]
 
 
 def count_common_tokens(first: NDArray[np.int32], second: NDArray[np.int32]) -> int:

@@ -67,7 +67,10 @@ class _PrefixHasher:
         self._row_count = 0
 
     def compute_digest(self, row_count: int) -> int:
-        """Return the digest of the first row_count token ids. row_count must not decrease between calls."""
+        """Return the digest of the first row_count token ids. row_count must not decrease between calls.
+
+        One beyond public_row_count has the scope, and is the same for any public_row_count.
+        """
         self._hash.update(self._token_ids[self._row_count : row_count].data)
         self._row_count = row_count
         scope_digest = self._scope_digest if row_count > self._public_row_count else b""
@@ -130,6 +133,10 @@ class PrefixIndex:
         ends = {*range(0, row_count, BLOCK_TOKEN_COUNT), len(request.prompt_token_ids) - 1, row_count}
         hasher = _PrefixHasher(request, token_ids)
         digests = tuple(hasher.compute_digest(end) for end in sorted(ends) if end >= BLOCK_TOKEN_COUNT)
+        if public_count := request.public_row_count:
+            # With this digest, the scope finds the stream's rows after the public prefix has been removed.
+            scoped_hasher = _PrefixHasher(replace(request, public_row_count=0), token_ids)
+            digests = (scoped_hasher.compute_digest(public_count), *digests)
         superseded_ids = tuple(
             dict.fromkeys(
                 stream_id
@@ -144,13 +151,17 @@ class PrefixIndex:
             holders = self._entries[stream_id].prefixes.location.holders
             self._network.send_bundle({key: ExpireRows(stream_id) for group in holders for key in group})
         # The prompts of the superseded streams remain prefixes of this one.
-        inherited = [
+        inherited = {
             digest
             for stream_id in (*superseded_ids, location.stream_id)
             if stream_id in self._entries
             for digest in self._entries[stream_id].prefixes.digests
-        ]
-        digests = (*digests[:-1], *sorted(set(inherited).difference(digests)), digests[-1])
+        }.difference(digests)
+        if inherited:
+            # Their public_row_count may have been higher, and satellites would refuse those digests.
+            public_request = replace(request, public_row_count=row_count)
+            inherited.difference_update(list_prefix_digests(public_request, token_ids, BLOCK_TOKEN_COUNT))
+        digests = (*digests[:-1], *sorted(inherited), digests[-1])
         prefixes = CachedPrefixes(location, digests, is_running, superseded_ids)
         self._record_prefixes(self._environment.node_id, prefixes)
         self._network.send_to_stations(prefixes)
@@ -223,15 +234,16 @@ class PrefixIndex:
         token_ids: Sequence[int],
         is_indexed: Callable[[int], bool] | None = None,
     ) -> list[tuple[int, int]]:
-        """Return the row count and the digest of each indexed prefix in the last block that has one."""
+        """Return the row count and the digest of each indexed prefix in the last block that has one.
+
+        Earlier blocks may have none, if the public prefixes have changed.
+        """
         is_indexed = is_indexed or (lambda digest: any(self._iterate_entries(digest)))
         self._expire_entries()
-        hasher, block_end = _PrefixHasher(request, token_ids), 0
-        for end in range(BLOCK_TOKEN_COUNT, len(token_ids), BLOCK_TOKEN_COUNT):
-            if not is_indexed(hasher.compute_digest(end)):
-                break
-            block_end = end
-        hasher = _PrefixHasher(request, token_ids)
+        block_digests = list(list_prefix_digests(request, token_ids[:-1], BLOCK_TOKEN_COUNT))
+        while block_digests and not is_indexed(block_digests[-1]):
+            block_digests.pop()
+        hasher, block_end = _PrefixHasher(request, token_ids), len(block_digests) * BLOCK_TOKEN_COUNT
         ends = range(block_end, min(block_end + BLOCK_TOKEN_COUNT, len(token_ids))) if block_end else ()
         digests = ((end, hasher.compute_digest(end)) for end in ends)
         return [(end, digest) for end, digest in digests if is_indexed(digest)]

@@ -24,6 +24,7 @@ from orbitmesh.protocol.public_prefixes import (
     PUBLIC_PREFIXES_PREFIX,
     PUBLIC_SCOPE,
     PrefixState,
+    PublicPrefix,
     count_common_tokens,
     decode_prefixes,
     encode_saved_prefix,
@@ -40,6 +41,16 @@ REFRESH_INTERVAL_S = 30.0
 """A prefix that no request uses is computed again within this time of the loss of its rows."""
 RANK_DELAY_S = 2 * POLL_INTERVAL_S
 """A station waits this much longer than the one before it, which by then has announced its refresh."""
+
+
+@dataclass(frozen=True)
+class _Rendering:
+    """The text from which a prefix's token ids were encoded."""
+
+    prefix: PublicPrefix | None
+    text: str | None
+    check_time: float
+    """After a change, the text is not compared before this time. A template may insert the seconds."""
 
 
 @dataclass
@@ -75,6 +86,8 @@ class PublicPrefixes:
         self._interval_s = min(REFRESH_INTERVAL_S, context.scenario.service.prefix_cache_s / 2)
         self._token_ids: dict[str, NDArray[np.int32]] = {}
         """By prefix id, whole blocks. There are none if the model cannot use the prefix."""
+        self._renderings: dict[str, _Rendering] = {}
+        """With the keys of _token_ids."""
         self._refreshes: dict[tuple[str, str], _Refresh] = {}
         """By prefix id and model."""
         self._errors: dict[str, str] = {}
@@ -129,6 +142,10 @@ class PublicPrefixes:
         self._environment.call_at(now + POLL_INTERVAL_S, self._run_tick)
         if not self._is_reading:
             self._read_store(PREFIX_VERSION_KEY, self._check_version)
+        for prefix_id, item in list(self._renderings.items()):
+            is_due = now >= item.check_time
+            if is_due and item.prefix and item.prefix.render_text(self._context.tokenizer) != item.text:
+                self._encode_prefix(prefix_id, item.prefix, now + self._interval_s)
         self._update_refreshes()
 
     def _read_store(self, key_prefix: str, handle_values: Callable[[dict[str, bytes]], None]) -> None:
@@ -145,26 +162,38 @@ class PublicPrefixes:
             self._read_store(PUBLIC_PREFIXES_PREFIX, self._load_prefixes)
 
     def _load_prefixes(self, values: dict[str, bytes]) -> None:
-        """A prefix that was added under a higher context limit is shortened."""
-        self._version, previous, self._token_ids = values.get(PREFIX_VERSION_KEY), self._token_ids, {}
-        for prefix_id, prefix in decode_prefixes(values).items():
-            if len(previous.get(prefix_id, ())):
-                self._token_ids[prefix_id] = previous[prefix_id]
-                continue
-            token_ids, _ = encode_saved_prefix(prefix, self._context.tokenizer)
-            count = min(len(token_ids), get_context_limit(self._context) - 2)
-            self._token_ids[prefix_id] = np.array(token_ids[: count - count % BLOCK_TOKEN_COUNT], np.int32)
-        self._errors = {key: error for key, error in self._errors.items() if key in self._token_ids}
+        self._version, prefixes = values.get(PREFIX_VERSION_KEY), decode_prefixes(values)
+        for prefix_id in self._token_ids.keys() - prefixes.keys():
+            del self._token_ids[prefix_id], self._renderings[prefix_id]
+            self._errors.pop(prefix_id, None)
+        for prefix_id, prefix in prefixes.items():
+            if not len(self._token_ids.get(prefix_id, ())):
+                self._encode_prefix(prefix_id, prefix, self._environment.now)
         self._update_refreshes()
+
+    def _encode_prefix(self, prefix_id: str, prefix: PublicPrefix | None, check_time: float) -> None:
+        """A prefix that was added under a higher context limit is shortened. New token ids are pending."""
+        tokenizer = self._context.tokenizer
+        text = prefix.render_text(tokenizer) if prefix else None
+        self._renderings[prefix_id] = _Rendering(prefix, text, check_time)
+        token_ids, _ = encode_saved_prefix(prefix, tokenizer)
+        count = min(len(token_ids), get_context_limit(self._context) - 2)
+        blocks = np.array(token_ids[: count - count % BLOCK_TOKEN_COUNT], np.int32)
+        if not np.array_equal(blocks, self._token_ids.get(prefix_id, ())):
+            self._remove_refreshes([key for key in self._refreshes if key[0] == prefix_id])
+        self._token_ids[prefix_id] = blocks
+
+    def _remove_refreshes(self, keys: list[tuple[str, str]]) -> None:
+        for key in keys:
+            if task := self._refreshes.pop(key).task:
+                task.stop()
 
     def _update_refreshes(self) -> None:
         models = self._generator.models.list_open_models() if self._token_ids else []
         keys = [
             (prefix_id, model) for prefix_id, ids in self._token_ids.items() if len(ids) for model in models
         ]
-        for key in [key for key in self._refreshes if key not in keys]:
-            if task := self._refreshes.pop(key).task:
-                task.stop()
+        self._remove_refreshes([key for key in self._refreshes if key not in keys])
         for key in keys:
             refresh = self._refreshes.get(key) or self._add_refresh(*key)
             if refresh.task is None and self._environment.now >= refresh.due_time:

@@ -170,6 +170,13 @@ class Tokenizer:
             raise UsageError(f"the chat template rejects messages: {reason}") from error
         return self._add_special_tokens(token_ids) if add_special_tokens else token_ids
 
+    def render_chat(self, messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]) -> str | None:
+        """Return the template's present text, or None if it raises. It is for comparisons, and no prompt."""
+        try:
+            return self._render_prompt({"add_generation_prompt": True}, ChatInput(messages, tools, {}))
+        except Exception:  # A template is a program, and can raise any exception.
+            return None
+
     def _unmark_reply(
         self, message: Mapping[str, Any], original: Mapping[str, Any], ignore_eos: bool
     ) -> Mapping[str, Any]:

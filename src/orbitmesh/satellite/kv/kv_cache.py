@@ -38,7 +38,7 @@ class StreamRows:
     ) -> None:
         self.chain_root = chain_root
         self._public_root = public_root
-        self._public_row_count = public_row_count
+        self.public_row_count: Final = public_row_count
         self.token_ids = np.full(capacity, UNKNOWN_TOKEN_ID, np.int32)
         self.capacity: Final = capacity
         self._ids = self.token_ids.data
@@ -55,8 +55,8 @@ class StreamRows:
         """The end of the furthest position whose token id has been recorded."""
         self._known_count = 0
         """The leading positions whose token ids are known."""
-        self._chain_digests: dict[int, bytes] = {}
-        """By row count. A copy needs the same ones in each layer."""
+        self._chain_digests: dict[tuple[int, bool], bytes] = {}
+        """By the arguments of get_chain_digest. A copy needs the same ones in each layer."""
         self._addresses = (-1, b"")
         """The number of layers, which only grows, and get_layer_addresses for them."""
 
@@ -90,21 +90,33 @@ class StreamRows:
         """Return the number of leading positions, up to limit, whose token ids are known."""
         return min(self._known_count, limit)
 
-    def get_chain_digest(self, row_count: int) -> bytes:
-        """Return the identity of the first row_count rows: the model, the scope and the token ids."""
-        self.extend_page_digests()
-        digest = self._chain_digests.get(row_count)
+    def get_chain_digest(self, row_count: int, is_public: bool = False) -> bytes:
+        """Identify the first row_count rows by the model, the token ids and, unless is_public, the scope.
+
+        It does not depend on public_row_count, so a scope's rows outlast a change of the public prefixes.
+        """
+        digest = self._chain_digests.get((row_count, is_public))
         if digest is None:
-            page_count = min(max(row_count - 1, 0) // PAGE_ROW_COUNT, len(self.page_digests))
-            digest = self._hash_tokens(page_count, row_count)
+            root = self._public_root if is_public else self.chain_root
+            digest = hashlib.blake2b(self._ids[:row_count], key=root, digest_size=16).digest()
             if row_count <= self._known_count:
-                self._chain_digests[row_count] = digest
+                self._chain_digests[row_count, is_public] = digest
         return digest
 
+    def has_chain_digest(self, row_count: int, digest: bytes) -> bool:
+        """Return whether a stream with that result of get_chain_digest may read the first row_count rows."""
+        return digest == self.get_chain_digest(row_count) or (
+            row_count <= self.public_row_count and digest == self.get_chain_digest(row_count, True)
+        )
+
     def extend_page_digests(self) -> None:
-        """Add the pages whose token ids have become known."""
-        while (end := (len(self.page_digests) + 1) * PAGE_ROW_COUNT) <= self._known_count:
-            self.page_digests.append(self._hash_tokens(len(self.page_digests), end))
+        """Add the pages whose token ids have become known. Those of a public prefix have no scope."""
+        digests = self.page_digests
+        while (end := (len(digests) + 1) * PAGE_ROW_COUNT) <= self._known_count:
+            root = self.chain_root if end > self.public_row_count else self._public_root
+            chain = hashlib.blake2b(digests[-1] if digests else b"", key=root, digest_size=16)
+            chain.update(self._ids[end - PAGE_ROW_COUNT : end])
+            digests.append(chain.digest())
 
     def has_page(self, index: int, digest: bytes) -> bool:
         return 0 <= index < len(self.page_digests) and self.page_digests[index] == digest
@@ -119,15 +131,6 @@ class StreamRows:
     def count_private_rows(self) -> int:
         """Return the reserved rows of all layers that are in no page."""
         return len(self.layers) * self.reserved_count - self.reference_count * PAGE_ROW_COUNT
-
-    def _hash_tokens(self, page_count: int, row_count: int) -> bytes:
-        """Continue the chain of the first page_count pages up to row_count. A public prefix has no scope."""
-        root = self.chain_root if row_count > self._public_row_count else self._public_root
-        chain = hashlib.blake2b(
-            self.page_digests[page_count - 1] if page_count else b"", key=root, digest_size=16
-        )
-        chain.update(self._ids[page_count * PAGE_ROW_COUNT : row_count])
-        return chain.digest()
 
 
 class KvCache:
@@ -181,10 +184,11 @@ class KvCache:
         for key in self.list_streams_with_page(0, stream.page_digests[0]) if stream.page_digests else []:
             self._update_pages(self.streams[key])
         origin, row_count = self.streams.get(source.stream_id), source.row_count
-        if origin is stream or (
-            origin is not None and origin.get_chain_digest(row_count) != stream.get_chain_digest(row_count)
-        ):
+        if origin is stream:
             origin = None
+        elif origin is not None:
+            digest = stream.get_chain_digest(row_count, row_count <= stream.public_row_count)
+            origin = origin if origin.has_chain_digest(row_count, digest) else None
         for layer in layers:
             rows = stream.layers[layer]
             rows.seal_pages(row_count)

@@ -195,7 +195,7 @@ class RowTransfers:
         refused_ids: list[int] = []
         forwarded_ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
         for part in request.ranges:
-            if stream is None or stream.get_chain_digest(part.digest_row_count) != part.chain_digest:
+            if stream is None or not stream.has_chain_digest(part.digest_row_count, part.chain_digest):
                 refused_ids.append(part.request_id)
             elif self._has_longer_backup(request.stream_id, stream, part):
                 self._send_rows(requester, get_backup_id(request.stream_id), part, request.is_multipath)
@@ -527,6 +527,8 @@ class RowCopy:
         """Request the next chunks until window_size are outstanding."""
         ranges: dict[int, list[RowRange]] = {}
         source, request_id = self._source, self._transfers.environment.random.getrandbits(61)
+        # A source with more rows than the public ones has this scope, and may have no public rows.
+        is_public = source.row_count <= self.stream.public_row_count
         while len(self._requests) < window_size and (chunk := self._get_next_chunk()) is not None:
             self._chunks.popleft()
             if self._transfers.timeout_times:
@@ -535,7 +537,7 @@ class RowCopy:
             self._requests[request_id] = chunk
             self._transfers.copies[request_id] = self
             known_count = min(chunk.end_row, source.row_count - source.pending_count)
-            digest = self.stream.get_chain_digest(known_count)
+            digest = self.stream.get_chain_digest(known_count, is_public)
             is_probe = self._timeout_count > 0 and chunk.end_row == chunk.first_row + 1
             part = RowRange(
                 request_id, chunk.layer, chunk.first_row, chunk.end_row, known_count, digest, is_probe

@@ -1,5 +1,10 @@
-"""One prompt's part in computing a shared prefix once: it announces its job, or waits for an earlier one."""
+"""One prompt's part in computing a shared prefix once: it announces its job, or waits for another.
 
+A prompt does not wait for the job of a later tier. It continues from that job's finished rows, and the other
+prompt then waits for it.
+"""
+
+import math
 from collections.abc import Callable
 
 from orbitmesh.protocol.kv_messages import RowSource
@@ -12,6 +17,7 @@ from orbitmesh.station.prefix_index import BLOCK_TOKEN_COUNT, list_prefix_digest
 
 class PrefixWait:
     def __init__(self, services: BandServices, owner: RunOwner, replicas: KvReplicaSet) -> None:
+        self._environment = services.environment
         self._prefills = services.prefills
         self._owner = owner
         self._replicas = replicas
@@ -22,19 +28,24 @@ class PrefixWait:
         self.taken_count = 0
         """The leading rows that other prompts' jobs have brought."""
         self._rank = NO_RANK
+        """That of the announced job."""
+        self._rank_limit = NO_RANK
+        """It excludes the later tiers once the prompt has taken the rows of one of their jobs."""
         self._version = -1
         self._awaited: RunningPrefill | None = None
         self._awaited_count = 0
+        self._wait_start_time = 0.0
 
     def count_awaited_rows(self) -> int:
         """Return the missing rows that another prompt's job will bring."""
-        return max(self._awaited_count - self._count_rows(), 0) if self._awaited else 0
+        if self._awaited is None or self._has_later_tier(self._awaited):
+            return 0
+        return max(self._awaited_count - self._count_rows(), 0)
 
     def announce_job(self, get_source: Callable[[], RowSource]) -> None:
-        """A flex prompt is last in its pipeline, so no other may wait for it."""
-        is_long = self._replicas.count_missing_rows() > MIN_SHARED_ROW_COUNT
-        if self._digests and is_long and self._owner.request.service_tier != "flex":
-            self._rank = self._prefills.announce_start(self._owner.stream_id, self._digests, get_source)
+        if self._digests and self._replicas.count_missing_rows() > MIN_SHARED_ROW_COUNT:
+            stream_id, tier = self._owner.stream_id, self._owner.request.tier
+            self._rank = self._prefills.announce_start(stream_id, self._digests, tier, get_source)
 
     def withdraw_job(self) -> None:
         if self._rank != NO_RANK:
@@ -49,24 +60,29 @@ class PrefixWait:
         """Take the awaited job's new rows, or find a job. Return whether the prompt must wait."""
         if awaited := self._awaited:
             self._prefills.refresh_prefill(awaited)
+            has_answered = awaited.answer_time >= self._wait_start_time
             if awaited.has_ended:
                 self._replicas.find_cached_rows()
-            elif source := awaited.source:
-                self._take_rows(source)
+            elif has_answered and awaited.source:
+                self._take_rows(awaited.source)
+                if self._has_later_tier(awaited):
+                    self._rank_limit = (self._owner.request.tier, math.inf, "")
             self.taken_count = self._count_rows()
-            if awaited.has_ended or not self.count_awaited_rows():
+            if awaited.has_ended or (has_answered and not self.count_awaited_rows()):
                 self._awaited, self._version = None, -1
-        # The awaited job could be of the default tier, and so behind a backlog.
-        is_priority = self._owner.request.service_tier == "priority"
-        may_wait = self._digests and self._owner.prompt_logprobs.is_complete and not is_priority
+        may_wait = self._digests and self._owner.prompt_logprobs.is_complete
         if may_wait and self._version != self._prefills.version:
             self._version = self._prefills.version
             match = self._prefills.find_prefill(
-                self._owner.stream_id, self._digests, self._count_rows(), self._rank
+                self._owner.stream_id, self._digests, self._count_rows(), min(self._rank, self._rank_limit)
             )
-            if match:
+            if match and match[0] is not self._awaited:
                 self._awaited, self._awaited_count = match
+                self._wait_start_time = self._environment.now
         return self._awaited is not None
+
+    def _has_later_tier(self, prefill: RunningPrefill) -> bool:
+        return prefill.start.tier > self._owner.request.tier
 
     def _take_rows(self, source: RowSource) -> None:
         row_count = min(source.row_count, self._awaited_count)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefix_messages import PrefillQuery, PrefillStarted, PrefillState
+from orbitmesh.protocol.tiers import NO_TIER
 from orbitmesh.routing.network import Network
 from orbitmesh.station.prefix_index import BLOCK_TOKEN_COUNT
 
@@ -17,9 +18,10 @@ QUERY_INTERVAL_S = 0.25
 SILENCE_TIMEOUT_S = 2.0
 """A prefill whose station answers no query for this long counts as ended."""
 
-Rank = tuple[float, str]
-"""A prefill's start time and stream id. A prompt waits only for a lower rank, so waits form no cycle."""
-NO_RANK: Rank = (math.inf, "")
+Rank = tuple[int, float, str]
+"""A prefill's tier, start time and stream id. A prompt waits for the job of a lower rank only, so waits form
+no cycle, and no prompt waits behind the backlog of a later tier."""
+NO_RANK: Rank = (NO_TIER, math.inf, "")
 
 
 @dataclass(eq=False)
@@ -32,6 +34,11 @@ class RunningPrefill:
     query_time: float = -math.inf
     unanswered_time: float = math.inf
     """That of the first query since the last answer."""
+    answer_time: float = -math.inf
+
+    @property
+    def rank(self) -> Rank:
+        return self.start.tier, self.start.time, self.start.stream_id
 
 
 class RunningPrefills:
@@ -48,13 +55,13 @@ class RunningPrefills:
         network.subscribe(PrefillState, self._record_state)
 
     def announce_start(
-        self, stream_id: str, digests: tuple[int, ...], get_source: Callable[[], RowSource]
+        self, stream_id: str, digests: tuple[int, ...], tier: int, get_source: Callable[[], RowSource]
     ) -> Rank:
-        start = PrefillStarted(stream_id, self._environment.now, digests)
+        start = PrefillStarted(stream_id, self._environment.now, digests, tier)
         self._own_sources[stream_id] = get_source
         self._record_start(self._environment.node_id, start)
         self._network.send_to_stations(start)
-        return start.time, stream_id
+        return self._prefills[stream_id].rank
 
     def record_end(self, stream_id: str) -> None:
         self._own_sources.pop(stream_id, None)
@@ -62,18 +69,20 @@ class RunningPrefills:
     def find_prefill(
         self, stream_id: str, digests: tuple[int, ...], row_count: int, rank: Rank
     ) -> tuple[RunningPrefill, int] | None:
-        """Return the earliest prefill below rank that computes enough rows after row_count, and their end."""
+        """Return the first prefill below rank that computes enough rows after row_count, and their end."""
         index = (row_count + MIN_SHARED_ROW_COUNT - 1) // BLOCK_TOKEN_COUNT
         matches = [
-            ((prefill.start.time, key), prefill)
+            prefill
             for key, prefill in self._prefills.items()
             if key != stream_id
             and prefill.start.digests[index : index + 1] == (digests[index : index + 1] or None)
         ]
-        first_rank, first = min(matches, key=lambda match: match[0], default=(NO_RANK, None))
-        if first is None or first_rank >= rank:
+        first = min(matches, key=lambda prefill: prefill.rank, default=None)
+        if first is None or first.rank >= rank:
             return None
-        block_count = sum(own == other for own, other in zip(digests, first.start.digests, strict=False))
+        # Earlier digests differ if the two prompts have different numbers of public rows.
+        pairs = enumerate(zip(digests, first.start.digests, strict=False), 1)
+        block_count = max(count for count, (own, other) in pairs if own == other)
         return first, block_count * BLOCK_TOKEN_COUNT
 
     def refresh_prefill(self, prefill: RunningPrefill) -> None:
@@ -104,6 +113,7 @@ class RunningPrefills:
             self._remove_prefill(state.stream_id)
         else:
             prefill.source, prefill.unanswered_time = state.source, math.inf
+            prefill.answer_time = self._environment.now
 
     def _remove_prefill(self, stream_id: str) -> None:
         if prefill := self._prefills.pop(stream_id, None):
