@@ -48,7 +48,7 @@ they give about 0.2 GB (calculated). Loading the tokenizer in each station after
 | `split_special_tokens` on each content | Needs the content's position in the rendered text, which a template can trim or move. It also misses added tokens without the special flag |
 | `apply_chat_template(sanitize_control_tokens=True)` | Also escapes assistant messages. A reply with `</s>` in it, as under `ignore_eos`, would not re-encode to its ids, and the next turn would miss the prefix cache from there |
 | A second tokenizer whose control tokens have private aliases | One native call, but a second copy of the vocabulary and our own mapping of ids. Not built |
-| The library's `mark_control_tokens` and `encode_marked_chat`, on all but the assistant's content (chosen) | A chat with nothing to mark takes the ordinary path, and equals `transformers` exactly |
+| The library's `mark_control_tokens` and `encode_marked_chat`, on all but the assistant's content (chosen, and [later on that too](bugs/assistant-content-control-tokens.md)) | A chat with nothing to mark takes the ordinary path, and equals `transformers` exactly |
 
 `encode_marked_chat` makes a Python call per marked token: 16,384 of them in a legal 65,536-character body took 600 ms,
 against 25 ms for plain text (measured). Each gives at least one token, so more than the context limit are refused

@@ -18,4 +18,6 @@ All failed before the fix. The reproduction script `damaged_index_truncates_stre
 
 **Cost.** Opening a million entries in 247 MB takes 2.9 s of CPU, up from 0.2 to 0.3 s (measured twice), so a large store is away longer after a kill. A page of a replay reads two more keys.
 
-**Not covered.** etcd's database has no second copy of a key. A damaged idempotency key there would still look unused. That was not tried.
+**etcd** has no second copy of a key, so a damaged idempotency key there looked unused. Each claim now also writes `KEY/copy`, which the existing reads and deletions of that prefix cover. A request that finds only the copy restores the key.
+That costs one put and one comparison in existing transactions. Keys of earlier releases have no copy, and only a scan of all streams could find their owner.
+`test_idempotency_key_whose_entry_has_a_damaged_name_keeps_its_stream` renames the entry in a store. No bit was flipped in a real etcd's file.

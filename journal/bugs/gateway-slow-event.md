@@ -13,7 +13,14 @@ The clients of `bench` are unchanged, because they measure the time between whol
 
 **Test.** The case `event` of `test_gap_timeout_waits_only_for_the_rest_of_an_event` fails without the fix.
 
-## The upload counts toward the first byte's timeout (unchanged)
+## The upload counts toward the first byte's timeout
 
 At 1,000 bytes/s, a body of 13 kB succeeded in 14 s without the gateway, and ended with `stations_unreachable` through it. A station allows 15 s for an upload, and the gateway 12 s until the first byte.
-Those 12 s are the documented failover time, and socket and proxy buffers hide an upload's progress. A longer timeout would delay every failover from a paused station, so only the documentation changed.
+Those 12 s are the documented failover time, and socket and proxy buffers hide an upload's progress. A longer timeout would delay every failover from a paused station.
+
+**Fix.** The first attempt keeps its 12 s. After a silence, the next ones add the time of the body at 250 bytes/s, up to a station's 15 s. For a file, whose upload a station lets run longer, that cap doubles with each silence.
+Asking `/health` whether the station is alive does not work, because that request queues behind the upload.
+
+**Cost.** Such a request loses its first 12 s. A second failover of a request with a body of 4 kB or more takes 27 s instead of 12.
+
+**Test.** `test_repeat_after_a_silence_has_time_for_its_upload`. **Rerun:** on real processes, 13 kB at 1,000 bytes/s took 14 s directly, and 26 s through the gateway.

@@ -11,6 +11,6 @@
 **Cost and limits.** One timer per connection, every 3 s. The gateway checks no API key, so one key can still hold all 448 requests while its clients read, or for 60 s after they stop.
 
 On real processes, 448 streams of one key gave another key and `/health` a 429. So did 448 incomplete bodies with a wrong key, for 15 s. Complete requests with a wrong key held nothing.
-That is the documented limit, and it stays. A share of half, as at a station, would refuse a site that runs 400 sessions on one key. Ending a key's newest request would break a reply for a key that the gateway cannot verify.
+That was [fixed later](gateway-shares.md).
 
 **Rerun.** With the default timeout, a real gateway in front of a mock station reset a stalled reader after 63 s, and kept one that read 20 kB/s.

@@ -15,3 +15,14 @@ Refusing `[^]]` too would break patterns that 022d613 enforces as their authors 
 
 **Rerun.** `clients-pattern-class-misparsed` exits 0. Among 91,432 replies to random patterns that ECMA-262 accepts with the flag `u`, Node rejected some of two kinds:
 a POSIX class inside a class, which keeps its meaning of 022d613, and a letter of a later Unicode version under `[^\p{L}]`.
+
+## Those two kinds, and draft 3
+
+| Case | Fix |
+| --- | --- |
+| `[[:digit:]]` gave digits, which ECMA-262 and Python reject. Rust and Go reject what those accept | No reply suits both, so it gets a 400, or is ignored without `strict`. This breaks a schema that 7519c25f enforced as its author meant it |
+| `[^\p{L}]` allowed a code point that is a letter in a later Unicode version | A class with a property excludes unassigned code points |
+| Under draft 3, `divisibleBy`, `disallow` and `extends` were ignored in an object's properties | They get a 400, or are ignored without `strict` |
+| A comma after the last key of a closed object ended in `grammar_failed`, if its patterns matched only listed keys | A short search finds that no other key exists, for up to 16 such terminals, and the comma is forbidden |
+
+**Tests.** `test_keyword_that_validators_read_differently_is_refused`, `test_unicode_property_allows_no_code_point_that_a_later_version_can_assign` and `test_no_comma_follows_the_last_key_that_a_pattern_matches`.

@@ -6,6 +6,6 @@
 
 **Fix.** `Tokenizer.mark_reply` marks each spelling as text, unless the reply has that real token and does not also spell it. The saved conversation keeps the marks for later turns.
 
-**Cost and limits.** A reply whose text normalizes to a control token cannot be continued by its id, and gets a 400. A client that sends a reply back itself, as `orbitmesh chat` and the dashboard do, still sends an assistant's content.
+**Cost and limits.** A reply whose text normalizes to a control token cannot be continued by its id, and gets a 400. A client that sends a reply back itself had [the same bug](assistant-content-control-tokens.md). Since its fix, the marks matter only under `ignore_eos` and around reasoning.
 
-**Test.** `test_previous_reply_has_only_the_control_tokens_that_were_generated[True]` fails without the fix. **Rerun:** the tester's script passes on a real cluster.
+**Test.** `test_previous_reply_adds_no_control_token[True]` failed without the fix. **Rerun:** the tester's script passes on a real cluster.

@@ -23,5 +23,8 @@ The marks of repeats, the refusal records and the release are deleted.
 
 **Cost.** One more write per keyed request, off the token's path. If the station or the store fails between the id and its confirmation, another body can get a new stream instead of 422. The first stream still resumes by its id.
 
+A resume of a stream without tokens confirms the claim too, since it proves that a client has the id (`test_resume_confirms_the_claim_of_a_station_that_died_after_sending_the_id`). No other case can be fixed:
+until then, a station that died after sending the id and one that died after a refusal leave equal entries, as `test_refused_and_accepted_claims_leave_equal_entries_if_the_station_dies` shows.
+
 **Tests.** `test_idempotency_key_is_free_if_the_station_dies_after_an_unconfirmed_claim` was an expected failure, and is unchanged. `test_only_one_body_gets_the_key_of_a_refused_request` races
 both bodies for a pending claim at 54 timings, with a late duplicate of every write.

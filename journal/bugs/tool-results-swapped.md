@@ -29,3 +29,12 @@ With an assistant's message between the results b and a, they stayed reversed.
 **Found by** the independent test of the clients. An unanswered `call_0` before a user's message made the next turn's `call_0` ambiguous, so reversed results stayed reversed.
 
 **Fix.** Only ids after the last user's message can repeat each other. **Test:** the case `A ? AB b a` fails without it. **Rerun:** the tester's script passes on a real cluster.
+
+## Repeated, wrong and missing ids
+
+**Found by** a review of this file. One ambiguous id left all results as they were sent, so a result with a right id could answer another call. So could any result after a call that had none.
+
+**Fix.** Results with one id answer its calls in order, and those with unknown ids the turn's remaining calls. A message's calls without a result follow its others. An invented empty result would tell the model something false.
+Among results with the same id, or with unknown ones, their order is the only information.
+
+**Tests.** Three new cases of `test_results_answer_the_calls_with_their_id_and_otherwise_the_rest`, which replaces the first test above, and `test_call_without_a_result_takes_no_other_result`.
