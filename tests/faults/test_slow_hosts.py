@@ -2,14 +2,12 @@
 
 import math
 
-import numpy as np
 import pytest
 
 from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.protocol.scheduler_messages import Placements
-from orbitmesh.runtime.host.lateness import BIN_COUNT, find_lateness_bin
-from orbitmesh.runtime.host.starvation import MIN_HOLD_INTERVAL_COUNT, StarvationDetector
+from orbitmesh.runtime.host.starvation import MIN_HOLD_S
 from orbitmesh.station.bands.restart_limit import MAX_RESTART_COUNT
 from tests.faults.test_lost_region import RINGS, SLOT_COUNT
 from tests.faults.test_starved_hosts import set_lateness
@@ -18,29 +16,6 @@ from tests.support.mesh_client import create_token_ids, filter_messages, open_st
 from tests.support.mesh_cluster import BANDS, STRIP_SHELL, start_mesh
 
 HOST_COUNT = 8
-
-
-def list_starved_intervals(lateness_by_interval, late_share=0.6):
-    histogram = np.zeros(BIN_COUNT, np.int64)
-    detector, indexes = StarvationDetector(histogram.copy()), []
-    for index, lateness_s in enumerate(lateness_by_interval):
-        histogram[0] += round(100 * (1 - late_share))
-        histogram[find_lateness_bin(lateness_s)] += round(100 * late_share)
-        detector.end_interval(histogram.copy())
-        indexes += [index] * detector.is_starved
-    return indexes
-
-
-def test_pauses_moderate_lateness_and_a_late_neighbor_are_no_starvation():
-    assert not list_starved_intervals([1.0, 1.0, 0.0, 0.0] * 10)
-    assert not list_starved_intervals([0.04] * 10)
-    assert not list_starved_intervals([1.0] * 10, late_share=0.45)
-
-
-def test_hold_time_doubles_after_a_failed_trial_and_is_reset_by_a_long_calm():
-    burst = [0.1] * 3
-    indexes = list_starved_intervals(burst + [0.0] * 37 + burst + [0.0] * 557 + burst + [0.0] * 100)
-    assert indexes == [*range(2, 32), *range(42, 102), *range(602, 632)]
 
 
 def start_hosts(checkpoint, check_pieces=True):
@@ -70,7 +45,7 @@ def test_starved_host_counts_as_lost_until_its_next_trial(tiny_model, monkeypatc
         assert stream.get_satellites().isdisjoint(host.satellites)
         stream.disconnect()
     host.core_count = math.inf
-    cluster.run_for(MIN_HOLD_INTERVAL_COUNT - 10)
+    cluster.run_for(MIN_HOLD_S - 10)
     assert messages[-1].lost_satellites == set(host.satellites)
     cluster.wait_until(lambda: not messages[-1].lost_satellites, 20)
 

@@ -5,12 +5,14 @@ import pytest
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.run_messages import TokenReport
+from orbitmesh.protocol.stream_messages import GenerationOfferQuery
 from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.protocol.worker_messages import StationLinks
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import get_worker_count
 from orbitmesh.station.process_choice import ProcessLoads
 from tests.control.test_drains import set_drained_nodes
-from tests.support.mesh_client import MeshConnection, create_token_ids, filter_messages
+from tests.support.mesh_client import MeshConnection, create_token_ids, filter_messages, record_messages
 from tests.support.mesh_cluster import BANDS, MeshCluster, start_mesh
 
 
@@ -140,3 +142,36 @@ def test_stopped_worker_does_not_delay_retention(cluster):
     cluster.run_for(10)
     for station in map(cluster.get_node, cluster.nodes.stations):
         assert min(station.clocks.list_wall_times()) > station.environment.wall_time - 2
+
+
+def test_workers_keep_their_streams_while_the_main_process_falls_behind(cluster, monkeypatch):
+    """Its answers to their heartbeats then arrive late, but without a gap."""
+    streams = [open_stream_at(cluster, process, 300) for process in list_processes(cluster)[1:]]
+    queries, start_time = record_messages(monkeypatch, GenerationOfferQuery), cluster.now
+
+    def delay_links(network, destination, message):
+        if isinstance(message, StationLinks):
+            delay_s = min((cluster.now - start_time) / 2, 4.0)
+            cluster.call_at(
+                cluster.now + delay_s,
+                cluster.call_node,
+                network._node_id,
+                send,
+                network,
+                destination,
+                message,
+            )
+        return not isinstance(message, StationLinks)
+
+    send = filter_messages(monkeypatch, delay_links)
+    for stream in streams:
+        stream.check_reply()
+    assert cluster.now > start_time + 12 and not queries
+
+
+def test_workers_delegate_while_the_main_process_is_stopped(cluster, monkeypatch):
+    stream = open_stream_at(cluster, list_processes(cluster)[1], 300)
+    stream.wait_for_tokens(1)
+    filter_messages(monkeypatch, lambda network, *_: network._node_id != cluster.nodes.stations[0])
+    stream.check_reply()
+    assert stream.get_max_gap() < 5

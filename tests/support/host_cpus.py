@@ -11,14 +11,9 @@ from orbitmesh.emulation.environment import EmulatedEnvironment
 from orbitmesh.protocol.chunk_format import is_chunk
 from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.runtime.drivers.process_driver import PAUSE_THRESHOLD_S
-from orbitmesh.runtime.host.lateness import (
-    BIN_COUNT,
-    LATENESS_WEIGHT,
-    MAX_LATENESS_SAMPLE_S,
-    find_lateness_bin,
-)
+from orbitmesh.runtime.host.cpu_shortage import SAMPLE_INTERVAL_S, PauseController
+from orbitmesh.runtime.host.lateness import LATENESS_WEIGHT, MAX_LATENESS_SAMPLE_S
 from orbitmesh.runtime.host.starvation import StarvationDetector
-from orbitmesh.runtime.launcher.launcher import SAMPLE_INTERVAL_S
 
 # The CPU times are rounded from journal/relay-slack.md.
 COMPILED_EVENT_S = 25e-6
@@ -33,10 +28,12 @@ class SimulatedHost:
 
     def __init__(self, satellites):
         self.satellites = satellites
+        self.nodes = list(satellites)
+        """Those that read the host's state. A ground node among them takes no CPU time."""
         self.core_count = math.inf
         self.cpu_time_s = 0.0
-        self.histogram = np.zeros(BIN_COUNT, np.int64)
-        self.starvation = StarvationDetector(self.histogram.copy())
+        self.controller = PauseController()
+        self.starvation = StarvationDetector()
         self.runnable = deque()
         self.is_busy = False
 
@@ -52,8 +49,8 @@ class HostCpus:
         self._resume_times = dict.fromkeys(self._hosts_by_node, -math.inf)
         self._sequence_numbers = count()
         self._payload_count = 0
-        for node in self._hosts_by_node:
-            self._count_payloads(simulation.get_node(node).network)
+        for node in filter(None, map(simulation.get_node, self._hosts_by_node)):
+            self._count_payloads(node.network)
         simulation.run_until = self.run_until
         self._end_interval()
 
@@ -76,12 +73,21 @@ class HostCpus:
         loop.now = max(loop.now, time)
 
     def _end_interval(self):
-        """Do what each host's launcher does."""
-        self._simulation.call_at(self._loop.now + SAMPLE_INTERVAL_S, self._end_interval)
+        """Do what each host's CpuMonitor does."""
+        now = self._loop.now
+        self._simulation.call_at(now + SAMPLE_INTERVAL_S, self._end_interval)
         for host in self.hosts:
-            if (detector := host.starvation).end_interval(host.histogram.copy()):
+            controller, detector = host.controller, host.starvation
+            delays_s = [
+                now - queue[0][0] if (queue := self._queues[node]) else 0.0 for node in host.satellites
+            ]
+            controller.record_sample(np.array(delays_s), SAMPLE_INTERVAL_S)
+            environments = list(filter(None, map(self._loop.environments.__getitem__, host.nodes)))
+            for environment in environments:
+                environment.pause_s, environment.reply_delay_s = controller.pause_s, controller.reply_delay_s
+            if detector.record_sample(controller, SAMPLE_INTERVAL_S):
                 state = Starvation(tuple(host.satellites), detector.is_late) if detector.is_starved else None
-                for environment in filter(None, map(self._loop.environments.__getitem__, host.satellites)):
+                for environment in environments:
                     environment.add_timer(self._loop.now, environment.set_starvation, (state,))
 
     def _count_payloads(self, network):
@@ -111,7 +117,9 @@ class HostCpus:
         queue, start_s = host.runnable.popleft(), host.cpu_time_s
         while queue and host.cpu_time_s < start_s + TIME_SLICE_S:
             timer = heapq.heappop(queue)[2]
-            if timer.clock.is_running and not timer.is_cancelled:
+            if not timer.clock.is_running:
+                self._loop.paused_events.get(timer.clock, []).append(timer)
+            elif not timer.is_cancelled:
                 self._run_event(host, timer)
             # The event's own timers may precede the rest of queue.
             while (due := self._loop.timers.get_next_timer()) and due.clock is timer.clock:
@@ -128,7 +136,6 @@ class HostCpus:
         environment, now = timer.clock, self._loop.now
         node, counters = environment.node_id, environment.node.network._counters
         lateness_s = now - max(timer.time, self._resume_times[node])
-        host.histogram[find_lateness_bin(lateness_s) if lateness_s > 0 else 0] += 1
         sample_s = min(lateness_s, MAX_LATENESS_SAMPLE_S)
         environment.lateness_s += LATENESS_WEIGHT * (sample_s - environment.lateness_s)
         if lateness_s > PAUSE_THRESHOLD_S:

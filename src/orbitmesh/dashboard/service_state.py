@@ -24,6 +24,7 @@ def get_service_state(status: dict[str, Any], labels: Mapping[str, str], scraped
     causes = [
         f"host {host['name']}: unreachable" for host in status.get("hosts", []) if not host["reachable"]
     ]
+    causes += [f"host {name}: starved of CPU time" for name in status.get("starved_hosts", [])]
     causes += status.get("model_errors", [])
     causes += _group_problems(_find_problems(status, "store"), labels)
     if store_error := status.get("store_error"):

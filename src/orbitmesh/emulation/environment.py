@@ -65,6 +65,7 @@ class EmulatedEnvironment(NodeClock):
         self.random = random
         self.disk = disk
         self.lateness_s = 0.0
+        self.pause_s = self.reply_delay_s = 0.0
         self.starvation: Starvation | None = None
         self.handle_starvation_change: Callable[[], None] = _ignore_change
         self.store_refusal: str | None = None

@@ -16,6 +16,8 @@ from orbitmesh.scenario.costs import Work
 
 MAX_LATENESS_S: Final = 0.012
 """A higher Environment.lateness_s means that the host is saturated (journal/overload.md)."""
+ROUTE_HOP_COUNT: Final = 10
+"""The usual length of a route to a station. Each hop adds Environment.reply_delay_s."""
 MAX_STARVED_SHARE: Final = 0.5
 """Starved satellites count as lost only while they are less than this share, so that others can take over."""
 
@@ -88,6 +90,13 @@ class Environment(Protocol):
 
     It is 0.0 in the simulator, unless a test sets it.
     """
+    pause_s: float
+    """The time between two passes of a stream, while the node's host is short of CPU time.
+
+    It is 0.0 in the simulator, unless a test sets it, and so is reply_delay_s.
+    """
+    reply_delay_s: float
+    """How long a request and its reply may then wait for the host's cores, on one hop."""
     starvation: Starvation | None
     """That of the node's host. It is None in the simulator, unless a test sets it."""
     handle_starvation_change: Callable[[], None]
@@ -182,6 +191,10 @@ class Environment(Protocol):
 
     def request_store(self, transactions: list[Transaction], callback: StoreCallback) -> None:
         """Run the transactions from a station or controller. The callback runs exactly once."""
+
+
+def is_host_saturated(environment: Environment, max_lateness_s: float = MAX_LATENESS_S) -> bool:
+    return environment.pause_s > 0 or environment.lateness_s > max_lateness_s
 
 
 class Node(Protocol):

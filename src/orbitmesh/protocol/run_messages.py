@@ -71,6 +71,8 @@ class TokenReport(LazyMessage):
     absent_members: tuple[int, ...]
     lateness_s: float
     """The sender's Environment.lateness_s."""
+    pause_s: float = 0.0
+    """On bands, the time after which the next pass starts, because the sender's host is short of CPU time."""
 
 
 class PassPreempted(Message):

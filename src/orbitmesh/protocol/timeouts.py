@@ -15,6 +15,10 @@ DETOUR_TIMEOUT_S = GAP_TIMEOUT_S / 2
 """The forecast does not hold for a pass over a detour, so it restarts only in time to be repeated once."""
 PREEMPTION_TIMEOUT_S = DETOUR_TIMEOUT_S
 """Urgent prompts delay a token on bands by at most this time, in equal parts for each stage of its pass."""
+MAX_PAUSE_S = GAP_TIMEOUT_S / 2
+PAUSE_SPREAD = 0.25
+"""A host that is short of CPU time pauses a stream between two passes, by its present pause_s within this
+share. Streams would otherwise stay in the step in which the shortage found them."""
 
 # From the last progress toward the next token.
 PROGRESS_TIMEOUT_S = PROMISED_GAP_S - 1.5

@@ -237,7 +237,10 @@ class Channel:
         """
         excess_delay_s: float = self._functions.get_excess_delay(self.address, now)
         timeout_s: float = self.state.timeout_s + excess_delay_s
-        host_delay_s = LATENESS_FACTOR * (self._environment.lateness_s - MAX_LATENESS_S)
+        environment = self._environment
+        host_delay_s = max(
+            LATENESS_FACTOR * (environment.lateness_s - MAX_LATENESS_S), environment.reply_delay_s
+        )
         has_retransmitted = False
         for transmission in self._list_transmissions():
             if transmission.deadline > now:

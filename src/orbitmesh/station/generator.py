@@ -186,7 +186,7 @@ class Generator:
             **(self._backend.get_scheduler_status() if self._backend else {}),
             "streams": [*self._stopped_statuses, *self._iterate_running_statuses()],
             "is_delegating": self._outage.can_delegate,
-            "is_host_congested": self._window.is_congested,
+            "is_host_congested": self._window.is_closed,
             **self._directory.get_status(),
         }
 
@@ -261,10 +261,10 @@ class Generator:
             return True
         if generation.request.tier == PRIORITY_TIER:
             return self._window.has_room(sum(item.request.tier == PRIORITY_TIER for item in self._running))
-        return self._window.has_room(len(self._running))
+        return self._window.has_room(len(self._running), generation.has_output)
 
     def _is_window_full(self, generation: GenerationBase) -> bool:
-        is_limited = not (self._window.is_congested or self._has_window_room(generation))
+        is_limited = not (self._window.is_closed or self._has_window_room(generation))
         return is_limited and generation.request.tier != PRIORITY_TIER
 
     def _get_load(self) -> float:

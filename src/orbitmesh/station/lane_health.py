@@ -8,7 +8,7 @@ from orbitmesh.model import steps
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import ReadinessQuery, ReadinessReply
-from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.environment import ROUTE_HOP_COUNT, Environment
 from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.routing.network import Network
 from orbitmesh.routing.station_networks import MainProcessNetwork, WorkerNetwork
@@ -87,8 +87,8 @@ class LaneHealth:
                 return f"no lane is complete; the hosts of lane {plan.lane} have no routes to each other"
         return "no lane is open and has replied"
 
-    def _record_token(self, _satellite: int, _report: TokenReport) -> None:
-        self._renewal_time = self._environment.now + MIN_RENEWAL_S
+    def _record_token(self, _satellite: int, report: TokenReport) -> None:
+        self._renewal_time = self._environment.now + MIN_RENEWAL_S + report.pause_s
 
     def _record_reply(self, satellite: int, reply: ReadinessReply) -> None:
         now, plan = self._environment.now, self._asked_plans.get(reply.plan_digest)
@@ -103,7 +103,8 @@ class LaneHealth:
 
     def _run_round(self) -> None:
         now, lanes = self._environment.now, self._directory.lanes
-        self._environment.call_at(now + ROUND_INTERVAL_S, self._run_round)
+        interval_s = ROUND_INTERVAL_S + ROUTE_HOP_COUNT * self._environment.reply_delay_s
+        self._environment.call_at(now + interval_s, self._run_round)
         if now < self._renewal_time or not lanes or not self._network.has_usable_link:
             self._failed_round_count = 0
             self._replies.clear()

@@ -52,6 +52,7 @@ class ProcessDriver:
         self.timers = TimerQueue()
         self._node_id = node_id
         self._shared = shared
+        self._shortage = shared.shortage
         self._endpoint = endpoint
         self._clock = shared.clock
         self._time_scale = shared.clock.time_scale
@@ -115,6 +116,7 @@ class ProcessDriver:
         """Run the timers that are due on entry, except those after limit_time. Return the time of entry."""
         end_time = self._clock.get_time()
         environment = self.environment
+        self._read_shortage()
         is_first_event = True
         while timer := self.timers.pop_due_timer(min(end_time, limit_time)):
             event_time = max(timer.time, self._resume_time)
@@ -143,6 +145,9 @@ class ProcessDriver:
                 environment.receive_terrestrial if kind == TERRESTRIAL_KIND else environment.receive_frame
             )
             self.timers.add_timer(Timer(arrival_time, environment, handler, (source, payload)))
+
+    def _read_shortage(self) -> None:
+        self.environment.pause_s, self.environment.reply_delay_s = self._shortage[0], self._shortage[1]
 
     def _read_host_state(self) -> None:
         self.environment.set_link_faults(self._shared.link_faults.read_value(self._node_id) or LinkFaults())

@@ -144,6 +144,7 @@ class SatelliteDriver(ProcessDriver):
                 self._schedule_arrival(self._endpoint.decode_remote_packet())
             if limit_time > -math.inf:
                 break
+        self._read_shortage()
         if lender is not None and loan is not None:
             lender.return_pass()
         elif lender is not None and stop_loan:

@@ -83,7 +83,11 @@ class SharedMemory:
         self.accounts = SharedSlots(1, dict[str, Account])
         """Written by the launcher, unless no API key is required."""
         self.starvation = SharedSlots(1, Starvation)
-        """Written by the launcher. It names no satellites after the end of a starvation."""
+        """Written by the supervisor. It names no satellites after the end of a starvation."""
+        self.shortage = memoryview(mmap.mmap(-1, 16)).cast("d")
+        """Environment.pause_s and reply_delay_s. Written by the supervisor."""
+        self.is_ready = memoryview(mmap.mmap(-1, 1)).cast("?")
+        """Whether the start has ended, as its only item. Written by the launcher."""
         self.pids = memoryview(mmap.mmap(-1, node_count * 8)).cast("q")
         """Written by the supervisor; 0 while a node has no process."""
         self._lateness_counts = memoryview(mmap.mmap(-1, node_count * BIN_COUNT * 8)).cast("q")

@@ -3,46 +3,43 @@
 Its lateness ends with its work, so only a trial shows whether it has recovered (journal/slow-hosts.md).
 """
 
-from orbitmesh.protocol.environment import MAX_LATENESS_S
-from orbitmesh.runtime.host.lateness import Histogram, get_percentile_ms
+from orbitmesh.runtime.host.cpu_shortage import PauseController
 
-STARVED_LATENESS_S = 4 * MAX_LATENESS_S
+STARVED_PAUSE_S = 0.25
 """With less, the host's satellites still serve their streams better than a failover would."""
-LATE_INTERVAL_COUNT = 3
-"""A host is starved once its late intervals exceed the others by this many. One pause is no starvation."""
-MIN_HOLD_INTERVAL_COUNT = 30
-MAX_HOLD_INTERVAL_COUNT = 480
-"""It stays so for a hold time after its last late interval. Each starvation doubles the next hold time, and
-MAX_HOLD_INTERVAL_COUNT intervals without one reset it."""
+STARVED_RATIO = 0.5
+"""A host is late from this overdue_ratio if it has that pause, and otherwise from this long_wait_ratio."""
+LATE_DURATION_S = 3.0
+"""A host is starved once its late time exceeds its other time by this much. One stop is no starvation."""
+MIN_HOLD_S = 30.0
+MAX_HOLD_S = 480.0
+"""It stays so for a hold time after it was last late. Each starvation doubles the next hold time, and
+MAX_HOLD_S without one reset it."""
 
 
 class StarvationDetector:
-    """An interval is late by its median event, because frames from a late neighbor count as late events."""
-
-    def __init__(self, histogram: Histogram) -> None:
-        """histogram is the host's cumulative lateness."""
+    def __init__(self) -> None:
         self.is_starved = False
-        self._histogram = histogram
-        self._late_count = 0
-        self._hold_count = MIN_HOLD_INTERVAL_COUNT
-        self._on_time_count = 0
-        """The intervals since is_late was last true."""
+        self.is_late = False
+        self._late_s = 0.0
+        self._hold_s = MIN_HOLD_S
+        self._on_time_s = 0.0
+        """The time since is_late was last true."""
 
-    @property
-    def is_late(self) -> bool:
-        return self._late_count == LATE_INTERVAL_COUNT
-
-    def end_interval(self, histogram: Histogram) -> bool:
-        """Return whether is_starved or is_late has changed."""
-        is_late = get_percentile_ms(histogram - self._histogram, 0.5) / 1000 > STARVED_LATENESS_S
-        self._histogram, previous = histogram, (self.is_starved, self.is_late)
-        self._late_count = min(max(self._late_count + (1 if is_late else -1), 0), LATE_INTERVAL_COUNT)
-        self._on_time_count += 1
+    def record_sample(self, controller: PauseController, duration_s: float) -> bool:
+        """Call after each of controller's samples. Return whether is_starved or is_late has changed."""
+        previous = self.is_starved, self.is_late
+        has_long_pause = controller.pause_s >= STARVED_PAUSE_S
+        ratio = controller.overdue_ratio if has_long_pause else controller.long_wait_ratio
+        is_late = ratio >= STARVED_RATIO
+        self._late_s = min(max(self._late_s + (duration_s if is_late else -duration_s), 0.0), LATE_DURATION_S)
+        self.is_late = self._late_s == LATE_DURATION_S or (self.is_late and self._late_s > 0)
+        self._on_time_s += duration_s
         if self.is_late:
-            self.is_starved, self._on_time_count = True, 0
-        elif self.is_starved and self._on_time_count >= self._hold_count:
-            self.is_starved, self._on_time_count = False, 0
-            self._hold_count = min(2 * self._hold_count, MAX_HOLD_INTERVAL_COUNT)
-        elif not self.is_starved and self._on_time_count >= MAX_HOLD_INTERVAL_COUNT:
-            self._hold_count = MIN_HOLD_INTERVAL_COUNT
+            self.is_starved, self._on_time_s = True, 0.0
+        elif self.is_starved and self._on_time_s >= self._hold_s:
+            self.is_starved, self._on_time_s = False, 0.0
+            self._hold_s = min(2 * self._hold_s, MAX_HOLD_S)
+        elif not self.is_starved and self._on_time_s >= MAX_HOLD_S:
+            self._hold_s = MIN_HOLD_S
         return (self.is_starved, self.is_late) != previous

@@ -103,6 +103,7 @@ class Cluster:
             "store_error": self.store_error,
             "api_keys_error": self.keys.error or self._find_key_mismatch(),
             "model_errors": [report.model_error for report in reports.values() if report.model_error],
+            "starved_hosts": sorted(name for name, report in reports.items() if report.is_starved),
             "station_urls": list(self.get_station_urls().values()),
             "host_cpu_cores": sum(report.cpu_usage.recent_cores for report in reports.values()),
             **summarize_usages(list(self._cpu_usages.values())),

@@ -31,7 +31,6 @@ from orbitmesh.runtime.host.options import LaunchOptions
 from orbitmesh.runtime.host.ports import HostPorts
 from orbitmesh.runtime.host.shared_memory import SharedMemory, create_shared_cache
 from orbitmesh.runtime.host.shared_timelines import SharedTimelines
-from orbitmesh.runtime.host.starvation import StarvationDetector
 from orbitmesh.runtime.host.state_directory import StateDirectory
 from orbitmesh.runtime.host.station_processes import StationProcesses
 from orbitmesh.runtime.launcher.admin.drains import Drains
@@ -42,7 +41,6 @@ from orbitmesh.runtime.launcher.cluster import Cluster
 from orbitmesh.runtime.launcher.host_rollouts import HostRollouts
 from orbitmesh.runtime.launcher.local_host import LocalHost
 from orbitmesh.runtime.launcher.node_programs import START_POLL_INTERVAL_S, NodePrograms
-from orbitmesh.runtime.launcher.priorities import SatellitePriority
 from orbitmesh.runtime.launcher.store.deployment_change import transfer_operator_records
 from orbitmesh.runtime.launcher.store.host_store import REPLACEMENT_ADVICE, HostStore, prepare_store_files
 from orbitmesh.scenario.nodes import STORE_COUNT
@@ -189,7 +187,6 @@ class Launcher:
             rollouts.follow_record(),
             self._cluster.keys.watch_file(),
             self._sample_counters(),
-            self._follow_lateness(),
             self._programs.store.maintain_store(),
             delay_refusal(
                 self._programs.disk_errors.watch_errors(lambda: self._cluster.ready_time is not None)
@@ -317,7 +314,7 @@ class Launcher:
         self._local_host.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
         self._drained_nodes = await drains.restore_local_host()
         await wait_until(self._are_nodes_ready, "the stations to be able to serve", self._get_unready_reason)
-        cluster.ready_time = cluster.get_time()
+        cluster.ready_time, self._programs.shared.is_ready[0] = cluster.get_time(), True
         cluster.sample_counters()
         if is_rejoining or (not should_preload and rollouts.has_missed_rollout()):
             await self._wait_for_blocks()
@@ -453,21 +450,6 @@ class Launcher:
             if str(error) != self._cluster.store_error:
                 logger.error("%s", error)
         self._cluster.store_error = str(error)
-
-    async def _follow_lateness(self) -> None:
-        """The start saturates any host briefly, and is ignored because a niceness may be irreversible."""
-        while self._cluster.ready_time is None:
-            await asyncio.sleep(POLL_INTERVAL_S)
-        shared, satellites = self._programs.shared, self._cluster.deployment.context.nodes.satellites
-        priority = SatellitePriority(shared.get_lateness_histogram())
-        starvation = StarvationDetector(shared.get_lateness_histogram())
-        while True:
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
-            histogram = shared.get_lateness_histogram()
-            if starvation.end_interval(histogram):
-                self._local_host.report_starvation(starvation.is_starved, starvation.is_late)
-            pids = [pid for node in satellites if (pid := shared.pids[node])]
-            priority.update_niceness(histogram, pids)
 
     async def _sample_counters(self) -> None:
         while True:

@@ -18,8 +18,6 @@ from orbitmesh.emulation.faults import (
     list_affected_nodes,
 )
 from orbitmesh.emulation.node_report import NodeReport
-from orbitmesh.protocol.environment import MAX_STARVED_SHARE
-from orbitmesh.protocol.link_messages import Starvation
 from orbitmesh.runtime.common.station_status import StationStatuses
 from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.host.forking import fork_process
@@ -43,6 +41,7 @@ class HostReport(msgspec.Struct, frozen=True):
     lateness_counts: list[int]
     cpu_usage: CpuUsage
     model_error: str | None
+    is_starved: bool
 
 
 class LocalHost:
@@ -167,20 +166,6 @@ class LocalHost:
         if record := self.faults.records.get(fault_id):
             self._end_fault(record)
 
-    def report_starvation(self, is_starved: bool, is_late: bool) -> None:
-        """Have the local satellites tell the schedulers."""
-        satellites = self._programs.deployment.context.nodes.satellites
-        local_satellites = tuple(sorted(self._local_nodes.intersection(satellites)))
-        if not 0 < len(local_satellites) < MAX_STARVED_SHARE * len(satellites):
-            return  # The schedulers would ignore the reports.
-        if is_late:
-            logger.warning("this host is starved of CPU time, and asks to count as lost")
-        elif not is_starved:
-            logger.info("this host takes work again")
-        self._shared.starvation.write_value(0, Starvation(local_satellites if is_starved else (), is_late))
-        for node in local_satellites:
-            send_fault_notice(self._book.inboxes[node], self._shared.clock.get_time())
-
     def get_node_status(self, node: int) -> NodeStatus:
         state = self.faults.get_node_state(node)
         pid = self._shared.pids[node] or None
@@ -215,12 +200,14 @@ class LocalHost:
         }
 
     def get_report(self) -> HostReport:
+        starvation = self._shared.starvation.read_value(0)
         return HostReport(
             statuses=self._get_statuses(self._local_nodes),
             station_urls=self.get_station_urls(),
             lateness_counts=self._shared.get_lateness_histogram().tolist(),
             cpu_usage=self._cpu_meter.usage,
             model_error=self.model_error,
+            is_starved=bool(starvation and starvation.satellites),
         )
 
     def sample_counters(self) -> None:

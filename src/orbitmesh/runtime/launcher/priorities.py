@@ -1,49 +1,55 @@
-"""Lowers the CPU priority of a host's satellites while the host is saturated, and only then.
+"""Gives a host's other processes precedence over its satellites while the host is short of CPU time.
 
-On a saturated host, a station with an equal share of CPU could not send tokens or errors in time. On any
-other, a low priority only makes satellites wait behind other processes (journal/host-transport.md).
+With an equal share among hundreds of runnable satellites, a station could not send tokens or errors in time.
+At any other time, a difference only makes satellites wait (journal/host-transport.md).
 """
 
 import contextlib
+import math
 import os
-from collections import deque
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Iterator
 
-from orbitmesh.protocol.environment import MAX_LATENESS_S
-from orbitmesh.runtime.host.lateness import Histogram, get_percentile_ms
+import psutil
 
-SATURATED_NICENESS_INCREMENT = 12
-WINDOW_INTERVAL_COUNT = 15
-"""The host is saturated if one of this many intervals had a p99 lateness over MAX_LATENESS_S. The window is
-longer than a snapshot, whose link changes can saturate a host for a fraction of a second."""
+MIN_NICENESS = -20
+MAX_NICENESS = 19
+LOWERED_DURATION_S = 5.0
 
 
-class SatellitePriority:
-    """All satellites have one niceness. With one each, a late satellite would starve behind the others."""
+class GroundPriority:
+    """Raising a priority needs CAP_SYS_NICE or a sufficient RLIMIT_NICE, also to undo a lowering."""
 
-    def __init__(self, histogram: Histogram) -> None:
-        """histogram is the host's cumulative lateness."""
+    def __init__(self) -> None:
         self._base_niceness = os.getpriority(os.PRIO_PROCESS, 0)
-        self._histogram = histogram
-        self._were_intervals_late: deque[bool] = deque(maxlen=WINDOW_INTERVAL_COUNT)
-        self._is_lowered = False
+        self._raised_pids: set[int] = set()
+        self._lowered_pids: Collection[int] = ()
+        self._restore_time = math.inf
 
-    def update_niceness(self, histogram: Histogram, pids: Collection[int]) -> None:
-        """End an interval, and set the niceness of pids, which may include restarted satellites."""
-        lateness_s = get_percentile_ms(histogram - self._histogram, 0.99) / 1000
-        self._histogram = histogram
-        self._were_intervals_late.append(lateness_s > MAX_LATENESS_S)
-        if self._is_lowered and not any(self._were_intervals_late):
-            # Without CAP_SYS_NICE or a sufficient RLIMIT_NICE, the priority stays low.
-            with contextlib.suppress(PermissionError):
-                set_niceness(pids, self._base_niceness)
-                self._is_lowered = False
-        if self._is_lowered or any(self._were_intervals_late):
-            self._is_lowered = True
-            set_niceness(pids, self._base_niceness + SATURATED_NICENESS_INCREMENT)
+    def raise_processes(self, pids: Collection[int]) -> None:
+        """The processes of an earlier call return to their niceness unless pids has them."""
+        previous, self._raised_pids = self._raised_pids, set(pids)
+        set_niceness(_iterate_threads(self._raised_pids - previous), MIN_NICENESS)
+        set_niceness(_iterate_threads(previous - self._raised_pids), self._base_niceness)
+
+    def lower_satellites(self, pids: Collection[int], now: float) -> None:
+        """They then also yield to every other program, so this lasts only for LOWERED_DURATION_S."""
+        set_niceness(set(pids).difference(self._lowered_pids), MAX_NICENESS)
+        self._lowered_pids, self._restore_time = pids, now + LOWERED_DURATION_S
+
+    def restore_satellites_if_due(self, now: float) -> None:
+        if now >= self._restore_time:
+            set_niceness(self._lowered_pids, self._base_niceness)
+            self._lowered_pids, self._restore_time = (), math.inf
 
 
-def set_niceness(pids: Collection[int], niceness: int) -> None:
+def _iterate_threads(pids: Iterable[int]) -> Iterator[int]:
+    """Linux keeps a niceness for each thread."""
     for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.setpriority(os.PRIO_PROCESS, pid, niceness)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            yield from (thread.id for thread in psutil.Process(pid).threads())
+
+
+def set_niceness(thread_ids: Iterable[int], niceness: int) -> None:
+    for thread_id in thread_ids:
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.setpriority(os.PRIO_PROCESS, thread_id, niceness)

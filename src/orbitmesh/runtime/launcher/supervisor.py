@@ -16,12 +16,13 @@ from contextlib import suppress
 import msgspec
 
 from orbitmesh.emulation.faults import NodeState
+from orbitmesh.runtime.host.cpu_shortage import SAMPLE_INTERVAL_S
 from orbitmesh.runtime.host.forking import fork_process
+from orbitmesh.runtime.launcher.cpu_monitor import CpuMonitor
 from orbitmesh.runtime.launcher.node_programs import NodePrograms
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_MS = 100
 RESTART_DELAY_S = 1.0
 MAX_COMMAND_BYTES = 256
 
@@ -43,6 +44,8 @@ class Supervisor:
         self._nodes_by_pid: dict[int, int] = {}
         self._commands: dict[int, NodeCommand] = {}
         self._restart_times: dict[int, float] = {}
+        self._paused_nodes: set[int] = set()
+        self._monitor = CpuMonitor(programs)
 
     def run_commands(self) -> None:
         """Obey the launcher until it closes the connection, then end every node."""
@@ -51,7 +54,7 @@ class Supervisor:
         poller.register(self._connection, select.POLLIN)
         commands: deque[NodeCommand] = deque()
         while True:
-            if poller.poll(0 if commands else POLL_INTERVAL_MS):
+            if poller.poll(0 if commands else 1000 * SAMPLE_INTERVAL_S):
                 if not (data := self._connection.recv(MAX_COMMAND_BYTES)):
                     break
                 commands.append(command := msgspec.msgpack.decode(data, type=NodeCommand))
@@ -62,6 +65,7 @@ class Supervisor:
                 self._apply_command(commands.popleft())
             else:
                 self._restart_crashed_nodes()
+                self._monitor.take_sample(self._paused_nodes)
         # The kernel then reaps the nodes in parallel, and wait fails once the last one is gone.
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
         for pid in self._nodes_by_pid:
@@ -74,12 +78,14 @@ class Supervisor:
         node = command.node
         self._commands[node] = command
         self._restart_times.pop(node, None)
+        (self._paused_nodes.add if command.state == "paused" else self._paused_nodes.discard)(node)
         if command.state == "killed":
             self._kill_node(node)
             if command.should_wipe:
                 self._programs.wipe_disk(node)
             return
         if not self._pids[node]:
+            self._monitor.prepare_process(node)
             self._pids[node] = fork_process(lambda: self._programs.run_node(node, command.should_preload))
             self._nodes_by_pid[self._pids[node]] = node
         os.kill(self._pids[node], signal.SIGSTOP if command.state == "paused" else signal.SIGCONT)

@@ -13,6 +13,8 @@ from typing import Any, Final
 
 import numba
 import numpy as np
+from numpy.lib.stride_tricks import as_strided
+from numpy.typing import NDArray
 
 from orbitmesh.model.kernels.model_kernels import specialize_operation
 from orbitmesh.pointers import get_address
@@ -53,6 +55,22 @@ class Inbox:
     def add_datagram(self, datagram: bytes, wake_time: float) -> None:
         """Queue datagram unless the queue is full, and have the node awake at wake_time or earlier."""
         self._add_datagram(self.address, datagram, wake_time)
+
+
+class WakeTimes:
+    """Reads the wake times of all inboxes at once. They must be one result of create_inboxes."""
+
+    def __init__(self, inboxes: dict[int, Inbox]) -> None:
+        self.nodes: Final = np.array(list(inboxes), np.int64)
+        first: Any = next((inbox.state["wake_time"] for inbox in inboxes.values()), np.zeros(1))
+        self._times = as_strided(first, (len(inboxes),), (inbox_memory.INBOX_BYTES,), writeable=False)
+
+    def get_delays(self) -> NDArray[np.float64]:
+        """Return the time since each node's wake time. It is positive until the node has caught up."""
+        now, times = time.monotonic(), self._times.copy()
+        # A sender sets the time 0.0 to wake a node at once, and a node without a process has a negative one.
+        delays: NDArray[np.float64] = np.where(times > 0, now - times, 0.0)
+        return delays
 
 
 def create_inboxes(nodes: list[int]) -> dict[int, Inbox]:

@@ -6,7 +6,7 @@ from typing import Final
 
 from orbitmesh.orbit.interval_links import get_node_phase
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
+from orbitmesh.protocol.environment import ROUTE_HOP_COUNT, Cancellable, Environment, is_host_saturated
 from orbitmesh.protocol.link_messages import (
     LINK_REPORT_INTERVAL_S,
     LinkNotice,
@@ -90,13 +90,14 @@ class LinkReporter:
             self._send_notices(failed)
         # A repeat can be due in the instant of a change, and its route can be the slower one.
         self._reported, self._report_time = state, max(now, math.nextafter(self._report_time, math.inf))
-        is_urgent = has_timed_out and silent and self._environment.lateness_s <= MAX_LATENESS_S
+        is_urgent = has_timed_out and silent and not is_host_saturated(self._environment)
         stations = self._rank_stations(now)[: RETRY_STATION_COUNT if is_urgent else 1]
         for station in stations:
             network.send(station, LinkReport(node_id, self._report_time, *state), is_repeated=True)
         self._cancel_timer()
         # Stations have no route to a satellite that counts as lost.
-        timeout_s = LINK_REPORT_INTERVAL_S if self._environment.starvation else self._timeout_s
+        timeout_s = math.inf if self._environment.starvation else self._timeout_s
+        timeout_s = min(timeout_s + ROUTE_HOP_COUNT * self._environment.reply_delay_s, LINK_REPORT_INTERVAL_S)
         self._timer = self._environment.call_at(now + timeout_s, self._handle_timeout, stations)
 
     def _send_notices(self, failed: tuple[int, ...]) -> None:

@@ -4,7 +4,7 @@ from math import inf
 from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.environment import MAX_LATENESS_S, Environment
+from orbitmesh.protocol.environment import Environment, is_host_saturated
 from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.routing.network import Network
 
@@ -41,7 +41,7 @@ class NeighborProbes:
         if now > self._probe_time + PROBE_INTERVAL_S:
             self._hop_count = 0
         # On a saturated host live neighbors look silent, and probes would add to its load.
-        if hop_count <= self._hop_count or self._environment.lateness_s > MAX_LATENESS_S:
+        if hop_count <= self._hop_count or is_host_saturated(self._environment):
             return
         self._probe_time, self._hop_count = now, hop_count
         for neighbor in self._list_live_neighbors():

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import Group
-from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.environment import Environment, is_host_saturated
 from orbitmesh.protocol.holder_messages import MAX_REPLICA_LATENESS_S, HolderAbsent, ReplicaWrite
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
@@ -29,7 +29,7 @@ class ReplicaWrites:
         self, run: HeldRun, position: int, layers: Sequence[int], replica_run_id: int, pair: Group
     ) -> None:
         """Send the rows of position to the nearer satellite of pair, which forwards them to the other."""
-        if self._environment.lateness_s > MAX_REPLICA_LATENESS_S:
+        if is_host_saturated(self._environment, MAX_REPLICA_LATENESS_S):
             self.dropped_total += 1
             return
         self.sent_total += 1
@@ -43,7 +43,7 @@ class ReplicaWrites:
             receiver is None or receiver in self._nodes.satellites
         ):
             self._network.count_malformed_message()
-        elif self._environment.lateness_s > MAX_REPLICA_LATENESS_S:
+        elif is_host_saturated(self._environment, MAX_REPLICA_LATENESS_S):
             self.dropped_total += 1
         elif mirror.run_id not in self._held.runs:
             self._network.send(station, HolderAbsent(mirror.run_id, self._node_id))

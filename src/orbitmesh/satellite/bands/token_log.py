@@ -34,7 +34,8 @@ class TokenLog:
         self._tokens.pop(run.run_id, None)
 
     def _send_tokens(self, station: int, request: TokenLogRequest) -> None:
+        lateness_s, pause_s = self._environment.lateness_s, self._environment.pause_s
         for token in self._tokens.get(request.run_id) or []:
             if token.sequence_number >= request.first_position:
-                report = TokenReport(request.reply_run_id, token, (), self._environment.lateness_s)
+                report = TokenReport(request.reply_run_id, token, (), lateness_s, pause_s)
                 self._network.send(station, report)

@@ -15,6 +15,8 @@ GROWTH_SHARE = 0.02
 ROUND_TRIP_EVENT_COUNT = 30
 """A request and its reply wait for about this many late satellites."""
 MAX_HOST_DELAY_S = 2.5
+MAX_REPLY_DELAY_S = 0.5
+"""With more on each hop of its own host, the station would learn of the congestion after its timeouts."""
 LIMITING_UPDATE_COUNT = 3
 """Fewer congested updates, as after one pause of the hosts, only suspend admission while they last."""
 LIMIT_DURATION_FACTOR = 5
@@ -47,6 +49,9 @@ class CongestionWindow:
         self._lateness_s = 0.0
         """The median of the last update that had reports."""
         self._lateness_samples: list[float] = []
+        self.pause_s = 0.0
+        """The median of the last update that had tokens."""
+        self._pause_samples: list[float] = []
         self._update_time = environment.now
         network.subscribe(TokenReport, self._record_report)
         network.subscribe(PrefillProgress, self._record_report)
@@ -56,16 +61,26 @@ class CongestionWindow:
         return self.host_delay_s > 0
 
     @property
+    def is_closed(self) -> bool:
+        """Hosts that pause their streams are on time, but have no CPU time for further ones."""
+        return self.is_congested or self.pause_s > 0
+
+    @property
     def is_recently_congested(self) -> bool:
         """Stays true for about as long as the congestion lasted, because it often returns."""
-        return self.is_congested or self._congested_count > 0
+        return self.is_closed or self._congested_count > 0
 
     def get_load(self) -> float:
         """Return the hosts' lateness as a share of that at which they are congested."""
-        return max(self._lateness_s, self.average_lateness_s) / MAX_LATENESS_S
+        return max(
+            self._lateness_s / MAX_LATENESS_S, self.average_lateness_s / MAX_LATENESS_S, self.is_closed
+        )
 
-    def has_room(self, running_count: int) -> bool:
-        return running_count < MIN_SIZE or (running_count < self._size and not self.is_congested)
+    def has_room(self, running_count: int, is_resume: bool = False) -> bool:
+        """A resume was admitted before, and only congestion holds it back."""
+        if running_count < MIN_SIZE:
+            return True
+        return not self.is_congested if is_resume else running_count < self._size and not self.is_closed
 
     def should_shed(self, running_count: int) -> bool:
         return self.is_congested and running_count > MIN_SIZE
@@ -74,22 +89,28 @@ class CongestionWindow:
         now = self._environment.now
         if now - self._update_time < UPDATE_INTERVAL_S:
             return
-        count = self._congested_count + (1 if self.is_congested else -1)
+        count = self._congested_count + (1 if self.is_closed else -1)
         self._congested_count = min(max(count, 0), PERSISTENT_UPDATE_COUNT)
-        change = LIMIT_DURATION_FACTOR if self.is_congested else -1
+        change = LIMIT_DURATION_FACTOR if self.is_closed else -1
         self._limited_update_count = max(self._limited_update_count + change, 0)
         if not self._limited_update_count:
             self._size = math.inf
-        elif self.is_congested and count >= LIMITING_UPDATE_COUNT:
+        elif self.is_closed and count >= LIMITING_UPDATE_COUNT:
             self._size = running_count * (DECREASE_FACTOR if count >= PERSISTENT_UPDATE_COUNT else 1)
         if self._lateness_samples or not running_count:
             self._lateness_s = median_low(self._lateness_samples or [0.0])
+        if self._pause_samples or not running_count:
+            self.pause_s = median_low(self._pause_samples or [0.0])
         excess_s = max(self._lateness_s - MAX_LATENESS_S, 0.0)
-        self.host_delay_s = min(ROUND_TRIP_EVENT_COUNT * excess_s, MAX_HOST_DELAY_S)
+        reply_delay_s = self._environment.reply_delay_s
+        local_delay_s = MAX_HOST_DELAY_S if reply_delay_s > MAX_REPLY_DELAY_S else 0.0
+        self.host_delay_s = max(min(ROUND_TRIP_EVENT_COUNT * excess_s, MAX_HOST_DELAY_S), local_delay_s)
         sample_s = min(self._lateness_s, MAX_AVERAGED_LATENESS_S)
         self.average_lateness_s += AVERAGE_WEIGHT * (sample_s - self.average_lateness_s)
         self._size += max(MIN_GROWTH, GROWTH_SHARE * self._size)
-        self._lateness_samples, self._update_time = [], now
+        self._lateness_samples, self._pause_samples, self._update_time = [], [], now
 
     def _record_report(self, _satellite: int, report: TokenReport | PrefillProgress) -> None:
         self._lateness_samples.append(report.lateness_s)
+        if isinstance(report, TokenReport):
+            self._pause_samples.append(report.pause_s)

@@ -113,6 +113,8 @@ class Decoder:
             self._advance_passes()  # A step that ends now precedes adopt_order, as it does with a loan.
         if run is None or run.current is None:
             self._exchange.keep_early_share((burst, now))
+            if run is not None and run.pause_end_time > now:
+                self._continue_run(run)
             return
         is_taken = run.current.receive_share(burst, now)
         if is_taken:
@@ -305,8 +307,25 @@ class Decoder:
         return True
 
     def _start_next_pass(self, run: DecodeRun) -> None:
-        if handoff := self._output.take_next_pass(run):
+        """The members' pauses may differ, so the first share of the next pass ends this one's."""
+        if (pending := run.next_handoff) is None:
+            return
+        start_time = run.get_start_time(pending)
+        if start_time > self._environment.now and not self._exchange.has_early_share(
+            pending.run_id, pending.position
+        ):
+            self._environment.call_at(start_time, self._end_pause, run, pending)
+        elif handoff := self._output.take_next_pass(run):
             self._accept_handoff(handoff)
+
+    def _end_pause(self, run: DecodeRun, pending: GroupHandoff) -> None:
+        if run.next_handoff is pending and self._runs.get(pending.run_id) is run:
+            run.pause_end_time = min(run.pause_end_time, self._environment.now)
+            self._continue_run(run)
+
+    def _continue_run(self, run: DecodeRun) -> None:
+        self._start_next_pass(run)
+        self._advance_passes()
 
     def _advance_passes(self) -> None:
         self.runner.advance_passes()

@@ -45,6 +45,7 @@ _SIDES_OFFSET: Final[int] = _FIELDS["outbox_sides"][1]
 _SENT_COUNT_OFFSET: Final[int] = _FIELDS["sent_count"][1]
 _STEP_OFFSET: Final[int] = _FIELDS["step"][1]
 _RESUME_TIME_OFFSET: Final[int] = _FIELDS["resume_time"][1]
+_TIMEOUT_OFFSET: Final[int] = _FIELDS["timeout_s"][1]
 _ROWS_OFFSET: Final[int] = pass_function.PASS_DTYPE.itemsize
 _pack_integer: Final = struct.Struct("q").pack_into
 _pack_time: Final = struct.Struct("d").pack_into
@@ -223,6 +224,9 @@ class PassMemory:
     def set_input_time(self, time: float) -> None:
         """Record that the whole state has been there since time."""
         _pack_input_times(self._data, self._state_offset + self._kernels.share_bytes, *[time] * PIECE_COUNT)
+
+    def set_timeout(self, timeout_s: float) -> None:
+        _pack_time(self._data, _TIMEOUT_OFFSET, timeout_s)
 
     def set_resume_time(self, time: float) -> None:
         """Record that the board may have run other work until time."""

@@ -27,6 +27,7 @@ from orbitmesh.protocol.link_messages import LinkNotice
 from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.run_messages import RunFailed, TokenReport
 from orbitmesh.protocol.streams import StreamError, Token, TraceEntry
+from orbitmesh.protocol.timeouts import PAUSE_SPREAD
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.decode.group_pass import GroupPass
 from orbitmesh.satellite.bands.decode.routes import is_same_plan, list_served
@@ -57,7 +58,9 @@ class DecodeRun:
         self.unsent_report: TokenReport | None = None
         """The last token, which the group's first member reports unless it has missed it."""
         self.next_handoff: GroupHandoff | None = None
-        """The pass that starts as soon as end_position allows."""
+        """The pass that starts as soon as end_position and pause_end_time allow."""
+        self.pause_end_time = -inf
+        """-inf unless the host was short of CPU time at the last token."""
 
     def apply_update(self, update: RouteUpdate, now: float) -> None:
         self.held.activity_time = now
@@ -73,6 +76,15 @@ class DecodeRun:
             self.latest_route = None
         self.handoff, self.next_handoff, self.held.activity_time = handoff, None, now
         self.end_position = max(self.end_position, handoff.end_position)
+
+    def get_start_time(self, handoff: GroupHandoff) -> float:
+        """Return the end of the pause before handoff. Members that a route replaces are soon released."""
+        latest = self.latest_route
+        if latest is None or (
+            is_same_plan(latest, handoff.route) and latest.lane.groups[0] == handoff.route.lane.groups[0]
+        ):
+            return self.pause_end_time
+        return min(self.pause_end_time, latest.start_time)
 
     def get_route(self, route: Route, now: float, is_between_tokens: bool = False) -> Route:
         """Return the route on which a pass that has route continues."""
@@ -291,8 +303,13 @@ class PassOutput:
         digest = self._context.kernels.get_state_digest(current.memory.get_state_array())
         trace = None if current.trace is None else (*current.trace, *head_entries)
         token = Token(position, token_id, current.epoch, digest, trace, logprobs=logprobs)
+        environment, absent_members = self._environment, current.handoff.route.absent_members
+        pause_s = environment.pause_s
+        if pause_s:
+            pause_s *= 1 + PAUSE_SPREAD * (int(digest[:2], 16) / 128 - 1)  # Equal on all members.
+        run.pause_end_time = environment.now + pause_s if pause_s else -inf
         run.unsent_report = TokenReport(
-            current.run_id, token, current.handoff.route.absent_members, self._environment.lateness_s
+            current.run_id, token, absent_members, environment.lateness_s, pause_s
         )
         if self._node_id == current.group[0]:
             self.send_report(run)
@@ -328,7 +345,8 @@ class PassOutput:
         route = run.get_route(handoff.route, self._environment.now, is_between_tokens=True)
         # In a new lane, the order of arrival delays one stream by at most a stage. Waiting for the lane's
         # free phase would cost up to a whole token.
-        priority = handoff.priority if route.lane.lane_id == previous.lane_id else self._environment.now
+        keeps_turn = route.lane.lane_id == previous.lane_id and run.pause_end_time == -inf
+        priority = handoff.priority if keeps_turn else self._environment.now
         handoff = replace(handoff, route=route, end_position=run.end_position, priority=priority)
         if route is not old_route and (route.lane, route.epoch) != (previous, old_route.epoch):
             self.send_report(run)  # The announcement may reach the first member before it has the token.

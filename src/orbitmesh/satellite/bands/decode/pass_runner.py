@@ -159,6 +159,7 @@ class PassRunner:
         self._served_pass, memory = current, current.memory
         memory.free_time = self._free_time = max(free_time, self._environment.now)
         memory.set_resume_time(self._free_time)
+        memory.set_timeout(self._timeout_s + self._environment.reply_delay_s)
         if memory.wake_time == inf:
             memory.deadline = self._get_deadline()
         else:
@@ -170,7 +171,8 @@ class PassRunner:
             self._charge_board(end_time)
 
     def _get_deadline(self) -> float:
-        return max(self._free_time, self._environment.now) + self._timeout_s * (1 << self._timeout_count)
+        timeout_s = self._timeout_s * (1 << self._timeout_count) + self._environment.reply_delay_s
+        return max(self._free_time, self._environment.now) + timeout_s
 
     def _set_timer(self, time: float, callback: Callable[[], None]) -> None:
         if self._timer is not None:

@@ -69,6 +69,9 @@ class ShareExchange:
     def take_early_share(self, key: ShareKey) -> Arrival | None:
         return self._early_shares.pop(key, None)
 
+    def has_early_share(self, run_id: int, position: int) -> bool:
+        return any(key[0] == run_id and key[1] == position for key in self._early_shares)
+
     def list_early_steps(self, memory: PassMemory) -> list[int]:
         """Return the steps for which that pass has an early share."""
         run_id, position, epoch = memory.key

@@ -10,6 +10,9 @@ from orbitmesh.satellite.bands.prefill.prefill_run import PrefillRun, Stop
 from orbitmesh.satellite.bands.prefill.prompt_order import PromptOrder, WaitingPrompt
 from orbitmesh.satellite.board import get_pacing_delay
 
+CHUNK_PAUSE_SHARE: Final = 0.1
+"""The share of Environment.pause_s that follows each chunk, so that prompts slow down about as tokens do."""
+
 
 class EntrancePrompt:
     def __init__(self, run: PrefillRun, stop: Stop, now: float) -> None:
@@ -76,7 +79,7 @@ class Entrance:
         if chunk.end_position > chosen.run.plan.finished_position:
             interval_s = self._get_stop_time(chosen).get_interval(chunk.position, waiting.next_count)
             interval_s += get_pacing_delay(interval_s, self._environment.lateness_s)
-            self._admission_time = now + interval_s
+            self._admission_time = now + interval_s + CHUNK_PAUSE_SHARE * self._environment.pause_s
         self._start_operation(chosen.run, chosen.stop)
 
     def _get_stop_time(self, prompt: EntrancePrompt) -> StopTime:

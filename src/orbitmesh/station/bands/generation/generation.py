@@ -329,11 +329,11 @@ class BandGeneration(GenerationBase):
         if report.token.sequence_number in self._replayed_positions:
             # The members have compared it with the known one.
             self.record_progress("replay", report.token.sequence_number)
-            self._pass_start_time = now
-            self._stalls.expect_token(now, self._services.token_time_s)
+            self._pass_start_time = now + report.pause_s
+            self._stalls.expect_token(self._pass_start_time, self._services.token_time_s)
         elif self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
-            self._pass_start_time, self.may_lack_reports = now, False
-            self._stalls.expect_token(now, self._services.token_time_s)
+            self._pass_start_time, self.may_lack_reports = now + report.pause_s, False
+            self._stalls.expect_token(self._pass_start_time, self._services.token_time_s)
             if (len(self.token_ids) - len(self.request.prompt_token_ids)) % CONTEXT_REPORT_STEP == 1:
                 self._services.changed_keys[self.key] = None
             if report.absent_members:
