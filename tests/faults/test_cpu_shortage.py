@@ -35,15 +35,15 @@ def count_tokens(streams, start_time, end_time):
 
 
 def test_output_follows_the_cpu_time_and_returns_with_it(tiny_model):
-    cluster, streams = start_streams(tiny_model, 20, 700, check_pieces=False)
+    cluster, streams = start_streams(tiny_model, 12, 700, check_pieces=False)
     host = HostCpus(cluster, [cluster.nodes.satellites]).hosts[0]
     cluster.run_for(1)
     start_time, normal_rate = cluster.now, count_tokens(streams, cluster.now - 1, cluster.now)
     host.core_count = 0.2 * host.cpu_time_s
-    cluster.run_for(20)
-    assert count_tokens(streams, start_time + 5, start_time + 20) / 15 > 2 / 3 * 0.2 * normal_rate
+    cluster.run_for(14)
+    assert count_tokens(streams, start_time + 5, start_time + 14) / 9 > 2 / 3 * 0.2 * normal_rate
     host.core_count = math.inf
-    cluster.run_for(8)
+    cluster.run_for(4)
     assert count_tokens(streams, cluster.now - 1, cluster.now) > 0.9 * normal_rate
     assert not any(stream.error for stream in streams)
 

@@ -62,7 +62,7 @@ def list_starved_seconds(overdue_counts, wait_s=0.1):
 
 def test_short_stops_and_a_few_late_satellites_are_no_starvation():
     assert not list_starved_seconds([100, 100, 0, 0] * 10)
-    assert not list_starved_seconds([4] * 60, wait_s=1.0)
+    assert not list_starved_seconds([7] * 60, wait_s=1.0)
     assert not list_starved_seconds([100] * 60, wait_s=0.005)
 
 

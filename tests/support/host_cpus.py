@@ -39,7 +39,7 @@ class SimulatedHost:
 
 
 class HostCpus:
-    """Replaces the event loop of a simulation of bands, which must have check_pieces=False."""
+    """Replaces the event loop of a simulation of bands."""
 
     def __init__(self, simulation, satellite_groups):
         self.hosts = [SimulatedHost(list(group)) for group in satellite_groups]
@@ -62,10 +62,12 @@ class HostCpus:
                 loop.paused_events.get(clock, []).append(timer)
                 continue
             loop.now = max(loop.now, timer.time)
-            host = self._hosts_by_node.get(clock.node_id) if type(clock) is EmulatedEnvironment else None
-            if host is None:
-                clock.advance_time(timer.time)
-                timer.callback(*timer.arguments)
+            node = clock.node_id if type(clock) is EmulatedEnvironment else None
+            if (host := self._hosts_by_node.get(node)) is None:
+                borrower = None if node is None else loop.borrowers[node]
+                if not (borrower and borrower.handle_event(timer)):
+                    clock.advance_time(timer.time)
+                    timer.callback(*timer.arguments)
             elif host.is_busy or host.core_count < math.inf:
                 self._queue_event(host, timer)
             else:

@@ -15,7 +15,6 @@ from orbitmesh.protocol.timeouts import MAX_PAUSE_S
 SAMPLE_INTERVAL_S = 0.1
 OVERDUE_DELAY_S = MAX_LATENESS_S / 2
 """A satellite is overdue once its wake time has passed by this much."""
-LONG_WAIT_S = 4 * MAX_LATENESS_S
 TARGET_OVERDUE_SHARE = 0.1
 MIN_TARGET_OVERDUE_COUNT = 4
 """With so few, other programs have the cores, and a pause would free none."""
@@ -38,8 +37,6 @@ class PauseController:
     def __init__(self) -> None:
         self.overdue_ratio = 0.0
         """The last sample's overdue satellites, as a multiple of their target."""
-        self.long_wait_ratio = 0.0
-        """The same for those that are overdue by LONG_WAIT_S."""
         self.reply_delay_s = 0.0
         self._output_s = MIN_OUTPUT_S
 
@@ -52,7 +49,6 @@ class PauseController:
         target_count = max(TARGET_OVERDUE_SHARE * len(delays_s), MIN_TARGET_OVERDUE_COUNT)
         waits_s = delays_s[delays_s > OVERDUE_DELAY_S]
         self.overdue_ratio = len(waits_s) / target_count
-        self.long_wait_ratio = int(np.count_nonzero(waits_s > LONG_WAIT_S)) / target_count
         delay_s = self.reply_delay_s * math.exp(-duration_s / REPLY_DELAY_DECAY_S)
         if self.overdue_ratio > 1:
             delay_s = max(delay_s, REPLY_WAIT_COUNT * float(np.quantile(waits_s, WAIT_QUANTILE)))

@@ -5,10 +5,11 @@ Its lateness ends with its work, so only a trial shows whether it has recovered 
 
 from orbitmesh.runtime.host.cpu_shortage import PauseController
 
-STARVED_PAUSE_S = 0.25
-"""With less, the host's satellites still serve their streams better than a failover would."""
-STARVED_RATIO = 0.5
-"""A host is late from this overdue_ratio if it has that pause, and otherwise from this long_wait_ratio."""
+LATE_RATIO = 0.75
+"""A host is late from this overdue_ratio, which is just below the one at which its streams pause."""
+LONG_PAUSE_S = 0.25
+LONG_PAUSE_LATE_RATIO = 0.25
+"""The ratio with such a pause, which lowers it. With less, the pause remains from an earlier shortage."""
 LATE_DURATION_S = 3.0
 """A host is starved once its late time exceeds its other time by this much. One stop is no starvation."""
 MIN_HOLD_S = 30.0
@@ -29,9 +30,8 @@ class StarvationDetector:
     def record_sample(self, controller: PauseController, duration_s: float) -> bool:
         """Call after each of controller's samples. Return whether is_starved or is_late has changed."""
         previous = self.is_starved, self.is_late
-        has_long_pause = controller.pause_s >= STARVED_PAUSE_S
-        ratio = controller.overdue_ratio if has_long_pause else controller.long_wait_ratio
-        is_late = ratio >= STARVED_RATIO
+        has_long_pause = controller.pause_s >= LONG_PAUSE_S
+        is_late = controller.overdue_ratio >= (LONG_PAUSE_LATE_RATIO if has_long_pause else LATE_RATIO)
         self._late_s = min(max(self._late_s + (duration_s if is_late else -duration_s), 0.0), LATE_DURATION_S)
         self.is_late = self._late_s == LATE_DURATION_S or (self.is_late and self._late_s > 0)
         self._on_time_s += duration_s

@@ -17,6 +17,10 @@ ROUND_TRIP_EVENT_COUNT = 30
 MAX_HOST_DELAY_S = 2.5
 MAX_REPLY_DELAY_S = 0.5
 """With more on each hop of its own host, the station would learn of the congestion after its timeouts."""
+STALL_COST_S = 0.1
+STALL_BURST_S = 2.0
+"""Each stall without a reported loss adds the former to a backlog, which drains in real time. Its excess over
+the latter is congestion: late relays delay reports without making their senders late."""
 LIMITING_UPDATE_COUNT = 3
 """Fewer congested updates, as after one pause of the hosts, only suspend admission while they last."""
 LIMIT_DURATION_FACTOR = 5
@@ -31,7 +35,7 @@ adds little, and a short calm after an overload does not admit a whole backlog o
 
 
 class CongestionWindow:
-    """The hosts are congested while most reports come from late satellites.
+    """The hosts are congested while most reports come from late satellites, or many reports are overdue.
 
     The window then closes. If that lasts, it afterwards grows slowly from the generations that survived.
     Silence does not end congestion while a generation runs, because saturated hosts may deliver no report.
@@ -52,6 +56,7 @@ class CongestionWindow:
         self.pause_s = 0.0
         """The median of the last update that had tokens."""
         self._pause_samples: list[float] = []
+        self._backlog_end_time = -math.inf
         self._update_time = environment.now
         network.subscribe(TokenReport, self._record_report)
         network.subscribe(PrefillProgress, self._record_report)
@@ -85,6 +90,13 @@ class CongestionWindow:
     def should_shed(self, running_count: int) -> bool:
         return self.is_congested and running_count > MIN_SIZE
 
+    def record_stall(self) -> None:
+        """Call once for each token that is overdue without a reported loss. The effect is immediate."""
+        now = self._environment.now
+        end_time = max(self._backlog_end_time, now) + STALL_COST_S
+        self._backlog_end_time = min(end_time, now + STALL_BURST_S + MAX_HOST_DELAY_S)
+        self.host_delay_s = max(self.host_delay_s, self._backlog_end_time - now - STALL_BURST_S)
+
     def update_size(self, running_count: int) -> None:
         now = self._environment.now
         if now - self._update_time < UPDATE_INTERVAL_S:
@@ -102,9 +114,9 @@ class CongestionWindow:
         if self._pause_samples or not running_count:
             self.pause_s = median_low(self._pause_samples or [0.0])
         excess_s = max(self._lateness_s - MAX_LATENESS_S, 0.0)
-        reply_delay_s = self._environment.reply_delay_s
-        local_delay_s = MAX_HOST_DELAY_S if reply_delay_s > MAX_REPLY_DELAY_S else 0.0
-        self.host_delay_s = max(min(ROUND_TRIP_EVENT_COUNT * excess_s, MAX_HOST_DELAY_S), local_delay_s)
+        delay_s = max(ROUND_TRIP_EVENT_COUNT * excess_s, self._backlog_end_time - now - STALL_BURST_S)
+        is_host_saturated = self._environment.reply_delay_s > MAX_REPLY_DELAY_S
+        self.host_delay_s = MAX_HOST_DELAY_S if is_host_saturated else min(delay_s, MAX_HOST_DELAY_S)
         sample_s = min(self._lateness_s, MAX_AVERAGED_LATENESS_S)
         self.average_lateness_s += AVERAGE_WEIGHT * (sample_s - self.average_lateness_s)
         self._size += max(MIN_GROWTH, GROWTH_SHARE * self._size)

@@ -81,6 +81,8 @@ class BandGeneration(GenerationBase):
         """Whether satellites have fallen silent since the last token. Reports may be routed to them."""
         self._awaited_position = -1
         """The last one whose report was requested instead of a restart."""
+        self._stalled_position = -1
+        """The last one that was overdue without a reported loss."""
         self._placement: Placement | None = None
         self._earlier_run: EarlierRun | None = None
         self._deferred_placement: Placement | None = None
@@ -233,7 +235,11 @@ class BandGeneration(GenerationBase):
             if now > self.queue_deadline:
                 self.fail(StreamError("overloaded", "Every lane is at capacity. Retry later."))
             return
-        host_delay_s = self._services.window.host_delay_s
+        window = self._services.window
+        if is_decoding and self._stalled_position != len(self.token_ids) and self._is_stall_unexplained():
+            self._stalled_position = len(self.token_ids)
+            window.record_stall()
+        host_delay_s = window.host_delay_s
         has_loss = self.has_output and self._replicas.is_recovering_from_loss()
         if may_restart and is_decoding and self._is_stall_unexplained():
             may_restart = self._services.restarts.has_room(now)
@@ -241,7 +247,7 @@ class BandGeneration(GenerationBase):
         self._may_restart = may_restart = may_restart or has_loss
         if self.has_output and not may_restart and self.needs_recovery(0.0):
             self._stalls.restart_progress_timeout(now)  # Its connections have their own deadline.
-            self.routes.request_tokens(len(self.token_ids), MEMBER_TIMEOUT_S + host_delay_s)
+            self._request_tokens(MEMBER_TIMEOUT_S)
         if self._placement.is_postponed and self.phase is Phase.PREFILLING:
             self._stalls.restart_progress_timeout(now)  # It would lose its turn.
             self._stalls.expect_progress(now)
@@ -353,9 +359,13 @@ class BandGeneration(GenerationBase):
         lost = self._services.lost_satellites
         return self.needs_recovery(0.0) and lost.isdisjoint(chain(*self._replicas.list_holders()))
 
+    def _request_tokens(self, interval_s: float) -> None:
+        window = self._services.window
+        self.routes.request_tokens(len(self.token_ids), interval_s + window.host_delay_s, window.is_congested)
+
     def _request_missing_tokens(self, timeout_s: float) -> None:
         """The lane may only have lost reports. Its restart waits for timeout_s, once for each position."""
-        self.routes.request_tokens(len(self.token_ids), RESEND_INTERVAL_S)
+        self._request_tokens(RESEND_INTERVAL_S)
         if self._awaited_position != len(self.token_ids):
             self._awaited_position = len(self.token_ids)
             self._stalls.expect_report(self._environment.now + timeout_s)

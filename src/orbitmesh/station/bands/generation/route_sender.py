@@ -141,14 +141,15 @@ class RouteSender:
             self.route = replace(route, version=self._take_version(), start_time=now + ROUTE_LEAD_S)
             self._send_update([key for group in self.groups for key in group], self.end_position, False)
 
-    def request_tokens(self, position: int, interval_s: float) -> None:
+    def request_tokens(self, position: int, interval_s: float, is_congested: bool) -> None:
         """Have the holders repeat their reports from position on, unless they were asked within interval_s.
 
-        The last ring has none, but the request makes the neighbors of a silent holder report it.
+        The last ring has none, but the request makes the neighbors of a silent holder report it. With
+        is_congested, only the first group is asked, because the requests would delay the reports.
         """
         if self.route and self._environment.now >= self._request_time + interval_s:
             self._request_time = self._environment.now
-            for holder in chain(*self.route.holders):
+            for holder in self.groups[0] if is_congested else chain(*self.route.holders):
                 self._network.send(holder, TokenLogRequest(self._run_id, self._run_id, position))
 
     def extend_credit(self, end_position: int) -> None:

@@ -19,6 +19,8 @@ from orbitmesh.station.bands.scheduler.silent_regions import SilentRegions
 REFRESH_INTERVAL_S = 2.0
 PLANNING_HORIZON_S = 20.0
 """A lane's base index needs links for this long, which leaves time to move its streams."""
+RECOVERY_S = 15.0
+"""The failovers and copies after a host's loss load the other hosts for about this long."""
 REPORT_LIFETIME_S = 2.5 * LINK_REPORT_INTERVAL_S
 
 
@@ -68,6 +70,8 @@ class FleetView:
         self._regions = SilentRegions(contact_plan)
         self._interior: frozenset[int] = frozenset()
         self._starved: frozenset[int] = frozenset()
+        self._silence_times: dict[int, float] = {}
+        """When each result of get_silent became one."""
         self._is_stale = True
         self.refresh_links(now)
 
@@ -138,7 +142,8 @@ class FleetView:
     def update_starvation(self, is_congested: bool) -> set[int]:
         """Count a minority of starved satellites as lost. Return the bands for which that is a change.
 
-        One is added only while it is late and most hosts are not congested, so that those can take over.
+        One is added only while it is late and most hosts are not congested, so that those can take over. Nor
+        is one added during the recovery from another's loss, whose load would pass from host to host.
         """
         reports = sorted(
             (item for _, item in self._reports.values() if item.starvation), key=attrgetter("time")
@@ -146,9 +151,13 @@ class FleetView:
         hosts = {item.starvation.satellites: item.starvation.is_late for item in reports if item.starvation}
         late = self.coordinates.keys() & chain(*filter(hosts.get, hosts))
         starved, limit = self._starved.intersection(chain(*hosts)), MAX_STARVED_SHARE * self.members.size
+        self._silence_times = {key: self._silence_times.get(key, self._time) for key in self.get_silent()}
+        recent = {key for key, time in self._silence_times.items() if self._time < time + RECOVERY_S}
         if len(late) >= limit:
             starved = frozenset()
-        elif not is_congested and len(starved | late) < limit:
+        elif (
+            not is_congested and len(starved | late) < limit and 2 * len(recent - late) < len(late - starved)
+        ):
             starved |= late
         bands, self._starved = self._get_bands(starved ^ self._starved), starved
         self._is_stale = self._is_stale or bool(bands)
