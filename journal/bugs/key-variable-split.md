@@ -4,6 +4,8 @@
 
 **Cause.** Typer splits the variable of a repeatable option at whitespace. No other repeatable option has a variable.
 
-**Fix.** `up` reads the variable itself, as one key.
+**Fix.** The variable still lists keys, but a list with a word of under 12 characters is refused, with the cause.
 
-**Test.** `test_variable_with_spaces_is_one_key_and_the_option_overrides_it`.
+**Failed attempt.** The first fix took the whole value as one key. But the variable is the only way to give several unnamed keys outside the process list, and an earlier tester's harness, which does that, got a 401 for each of them.
+
+**Test.** `test_words_of_a_passphrase_do_not_become_keys`.

@@ -18,9 +18,22 @@ from orbitmesh.cli.options import (
 from orbitmesh.cli.scenario_choice import choose_scenario
 from orbitmesh.errors import UsageError
 
+MIN_LISTED_KEY_LENGTH = 12
+"""A shorter word in a list of keys is probably a part of one passphrase."""
+
 
 def register_commands(app: typer.Typer) -> None:
     app.command("up")(start_cluster)
+
+
+def _read_key_variable() -> list[str]:
+    keys = os.environ.get("ORBITMESH_API_KEY", "").split()
+    if len(keys) > 1 and min(map(len, keys)) < MIN_LISTED_KEY_LENGTH:
+        raise UsageError(
+            f"each word of ORBITMESH_API_KEY would be a key, and one has under {MIN_LISTED_KEY_LENGTH} "
+            "characters; give one key without spaces, or several longer ones"
+        )
+    return keys
 
 
 def start_cluster(
@@ -72,7 +85,8 @@ def start_cluster(
     api_keys: Annotated[
         list[str] | None,
         typer.Option(
-            "--api-key", help="A key that clients must send. Repeatable. Default: ORBITMESH_API_KEY."
+            "--api-key",
+            help="A key that clients must send. Repeatable. Default: the words of ORBITMESH_API_KEY.",
         ),
     ] = None,
     allowed_origins: Annotated[
@@ -101,9 +115,7 @@ def start_cluster(
     from orbitmesh.store.etcd.tls import TlsFiles
     from orbitmesh.store.interface import STORE_ID_PATTERN
 
-    # Typer would split the variable of a repeatable option at whitespace, and make each word a key.
-    if not api_keys and (variable_key := os.environ.get("ORBITMESH_API_KEY", "").strip()):
-        api_keys = [variable_key]
+    api_keys = api_keys or _read_key_variable()
     if any(not key.strip() for key in api_keys or ()):
         raise UsageError("--api-key is empty; give a secret, or omit the option")
     for origin in allowed_origins or ():
