@@ -5,6 +5,7 @@ from itertools import cycle
 import pytest
 
 from orbitmesh.client.resumption import SILENCE_TIMEOUT_S
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.station.streams import claims
 from tests.support.stream_cluster import REPLY, FakeStation, RecordingClient, StreamCluster, create_request
@@ -352,3 +353,32 @@ def test_followers_of_a_lost_station_end_with_one_generation(cluster, stations, 
     assert sum(counts[1:]) == 1 and not (slow_index and counts[slow_index])
     cluster.run_for(10)
     assert [client.ending for client in clients] == [("length", 50)] * 2
+
+
+def test_station_that_continues_behind_another_generation_stops_its_own(cluster, stations):
+    first = stations[0].create_stream(create_request(max_tokens=90))
+    cluster.run_for(1)
+    second = stations[1].resume_stream(first.stream_id)
+    cluster.message_delay_s, stations[0].token_time_s = None, 0.5
+    cluster.run_for(4)
+    cluster.message_delay_s = 0.01
+    cluster.run_for(2)
+    assert [station.generations[-1].is_stopped for station in stations[:2]] == [True, False]
+    cluster.run_for(20)
+    assert first.ending == second.ending == ("length", 90)
+
+
+def test_follower_of_a_preempted_generation_is_admitted_again(cluster, stations):
+    first = stations[0].create_stream(create_request(max_tokens=50))
+    cluster.run_for(1)
+    stations[1].resume_stream(first.stream_id)
+    cluster.run_for(1)
+    admissions, start_generation, generation = [], stations[1].start_generation, stations[0].generations[0]
+    stations[1].start_generation = lambda *values: admissions.append(values[4]) or start_generation(*values)
+    token_count = generation.token_count
+    while generation.token_count == token_count:
+        cluster.run_for(0.001)
+    cluster.run_for(0.02)  # The token's save is in flight, and is never announced.
+    generation.fail(StreamError("overloaded", "preempted"))
+    cluster.run_for(1)
+    assert admissions == [Admission.NONE]

@@ -7,6 +7,8 @@ class KeyUsage(Message):
     """The (scope, tier, count) of the generations that the sender runs."""
 
     counts: list[tuple[str, int, int]]
+    delegated_groups: list[tuple[str, int]]
+    """The scope and tier of each stream in counts that is between two generations."""
 
 
 class PreemptionRequest(Message):

@@ -86,6 +86,12 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     """Until it has a placement, the first tier whose streams may end to admit it."""
     needs_headroom: bool = False
     """Whether a flex stream ends even if this one gets a free slot."""
+    is_first_prefill: bool = False
+    """Whether the stream has no token yet. With is_resume, another station has admitted its prompt."""
+
+    @property
+    def is_recovery(self) -> bool:
+        return self.is_resume and not self.is_first_prefill
 
     def get_admission_rank(self) -> tuple[int, bool, bool]:
         """Return its order among its scope's streams that wait for a slot."""

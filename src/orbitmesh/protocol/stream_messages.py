@@ -11,7 +11,7 @@ class Admission(IntEnum):
 
     NONE = 0
     WITHIN_LIMITS = 1
-    """It has passed the limits of its API key and its tier, and counts against them."""
+    """It has passed the conditions of its tier, and counts against its API key's max_streams."""
     COMPLETE = 2
     """It has also had capacity, so its next generation adds no load."""
 

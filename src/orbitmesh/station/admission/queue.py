@@ -89,6 +89,7 @@ class _QueueEntry(Generic[Generation]):
 class _PeerUsage:
     expiry_time: float
     counts: StreamCounts
+    delegated_groups: list[tuple[str, int]]
 
 
 class AdmissionQueue(Generic[Generation]):
@@ -219,11 +220,14 @@ class AdmissionQueue(Generic[Generation]):
         )
         return StreamError("insufficient_quota", message)
 
-    def _get_limit_share(self, scope: str, tier: int) -> float:
+    def _get_limit_share(self, scope: str, tier: int, admission: Admission = Admission.NONE) -> float:
         """Return the share of max_streams that counts against tier. Flex streams yield to the others."""
         if (max_streams := self._accounts.get_limits(scope).max_streams) is None:
             return 0.0
         usage, tiers = self._count_usage(), range(PRIORITY_TIER, max(tier, DEFAULT_TIER) + 1)
+        if admission:  # It is itself among the delegated streams, which have all passed the limit once.
+            usage.subtract(group for _, group in self._delegations.values())
+            usage.subtract(group for peer in self._peer_usage.values() for group in peer.delegated_groups)
         return sum(usage[scope, other] for other in tiers) / max_streams if max_streams else math.inf
 
     def _is_at_stream_limit(self, scope: str, tier: int) -> bool:
@@ -249,7 +253,7 @@ class AdmissionQueue(Generic[Generation]):
     def _refuse_entry(self, entry: _QueueEntry[Generation]) -> None:
         if error := self._find_quota_error(entry.generation):
             entry.generation.fail(error)
-        elif self._is_at_stream_limit(entry.scope, entry.tier) and not entry.generation.admission:
+        elif self._exceeds_stream_limit(entry):
             max_streams = self._accounts.get_limits(entry.scope).max_streams
             message = f"This API key has reached its max_streams={max_streams}. Retry when one has ended."
             entry.generation.fail(StreamError("rate_limit_exceeded", message))
@@ -272,10 +276,18 @@ class AdmissionQueue(Generic[Generation]):
         rank = self._get_rank(entry, usage)
         return all(rank < self._get_rank(other, usage) for other in self._entries)
 
+    def _exceeds_stream_limit(self, entry: _QueueEntry[Generation]) -> bool:
+        """Several stations without a link can pass on a key's last slot at once."""
+        admission = entry.generation.admission
+        return (
+            admission is not Admission.COMPLETE
+            and self._get_limit_share(entry.scope, entry.tier, admission) >= 1
+        )
+
     def _is_within_limits(self, entry: _QueueEntry[Generation]) -> bool:
-        if entry.is_flex and not self._has_spare_capacity(entry.scope):
+        if entry.is_flex and not (entry.generation.admission or self._has_spare_capacity(entry.scope)):
             return False
-        if self._is_at_stream_limit(entry.scope, entry.tier):
+        if self._exceeds_stream_limit(entry):
             return False
         return self._accounts.get_limits(entry.scope).max_streams is None or self._lock.try_acquire()
 
@@ -284,7 +296,7 @@ class AdmissionQueue(Generic[Generation]):
         generation = entry.generation
         if self._find_quota_error(generation):
             return self._refuse_if_over_quota(generation)
-        if not (generation.admission or self._is_within_limits(entry)):
+        if not (generation.admission is Admission.COMPLETE or self._is_within_limits(entry)):
             return False
         generation.preemptible_tier = self._get_preemptible_tier(entry)
         entry.victim = self._choose_window_victim(generation) if self._is_window_full(generation) else None
@@ -330,8 +342,9 @@ class AdmissionQueue(Generic[Generation]):
         """Call once entry has its capacity. The stations own the congestion window and max_streams."""
         if entry.victim and not entry.victim.is_stopped:
             entry.victim.fail(get_preemption_error(entry.victim.request.tier, entry.tier))
-        is_new_load = entry.generation.admission is not Admission.COMPLETE
-        if is_new_load and not entry.is_flex and self._get_limit_share(entry.scope, FLEX_TIER) > 1:
+        admission = entry.generation.admission
+        is_new_load = admission is not Admission.COMPLETE
+        if is_new_load and not entry.is_flex and self._get_limit_share(entry.scope, FLEX_TIER, admission) > 1:
             self._preempt_flex_generation(entry.scope)
 
     def _preempt_flex_generation(self, scope: str) -> None:
@@ -413,11 +426,14 @@ class AdmissionQueue(Generic[Generation]):
 
     def _describe_usage(self) -> KeyUsage:
         """Without API keys, the only scope is "", and there is nothing to share."""
-        return KeyUsage([(*group, count) for group, count in self._count_local_usage().items() if group[0]])
+        counts = [(*group, count) for group, count in self._count_local_usage().items() if group[0]]
+        return KeyUsage(counts, [group for _, group in self._delegations.values() if group[0]])
 
     def _record_usage(self, station: int, message: KeyUsage) -> None:
         counts = StreamCounts({(scope, tier): count for scope, tier, count in message.counts})
-        self._peer_usage[station] = _PeerUsage(self._environment.now + USAGE_TIMEOUT_S, counts)
+        self._peer_usage[station] = _PeerUsage(
+            self._environment.now + USAGE_TIMEOUT_S, counts, message.delegated_groups
+        )
 
     def _record_limited_scopes(self, _station: int, message: LimitedScopes) -> None:
         self._limited_until |= dict.fromkeys(message.scopes, self._environment.now + 2 * ROUND_INTERVAL_S)

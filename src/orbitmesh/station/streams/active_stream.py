@@ -32,6 +32,8 @@ STATUS_POLL_INTERVAL_S = 2.0
 """A stream that is saving no tokens checks this often for other stations' tokens and for a DELETE."""
 MAX_TOKENS_PER_SAVE = 32
 LINK_RETRY_DELAY_S = 0.25
+MAX_LOST_SAVE_COUNT = 3
+"""A generation stops once another station has been the first to save this many consecutive tokens."""
 
 _STALLED = StreamError(
     "generation_stalled", f"No token was generated for {GAP_TIMEOUT_S:g} s. Resume the stream."
@@ -85,8 +87,8 @@ class ActiveStream:
         self._decoded_count = 0
         self._has_generated_last_token = False
         self._has_generated_token = False
-        self._has_saved_token = False
-        """Whether the present generation has been the first to save one."""
+        self._own_saved_count = 0
+        """The stream's tokens when this station last saved one."""
         self._is_following = False
         self._is_requested = False
         """Another station waits for this one's claim."""
@@ -171,9 +173,10 @@ class ActiveStream:
 
     def _yield_to_other_generator(self) -> None:
         """Of two generations, the one that saves tokens continues. If both do, that of the lower node id."""
-        stations = self._services.claims.list_saving_stations(self._entries.stream_id)
         if self._generation and any(
-            key < self._environment.node_id or not self._has_saved_token for key in stations
+            count
+            >= self._own_saved_count + (1 if station < self._environment.node_id else MAX_LOST_SAVE_COUNT)
+            for station, count in self._services.claims.list_saves(self._entries.stream_id)
         ):
             self._generation.stop()
             self._discard_generation()
@@ -285,7 +288,7 @@ class ActiveStream:
 
     def _discard_generation(self) -> None:
         """Return to the saved tokens, from which the next generation continues."""
-        self._generation, self._has_generated_last_token, self._has_saved_token = None, False, False
+        self._generation, self._has_generated_last_token = None, False
         self._unsaved_tokens.clear()
         self._decoder, self._decoded_count = self._services.create_decoder(self._record), 0
 
@@ -462,7 +465,7 @@ class ActiveStream:
             self._update_connections()
             self._close_if_unused()
             if self._generation is not None:
-                self._has_saved_token = True
+                self._own_saved_count = len(self._saved_tokens)
                 self._services.claims.announce_tokens(
                     self._entries.stream_id, self._saved_values, len(tokens)
                 )
@@ -514,7 +517,7 @@ class ActiveStream:
             if self._unsaved_tokens and not self._verify_token(self._unsaved_tokens.pop(0), saved):
                 return
             self._add_saved_tokens([saved], [value])
-            if self._is_following:
+            if self._is_following and self._can_follow():  # A refused generation may have saved it.
                 self._admission, self._is_in_transit = Admission.COMPLETE, False
         self._update_connections(page.is_cancelled and not page.has_more)
         self._close_if_unused()

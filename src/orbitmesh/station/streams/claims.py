@@ -68,9 +68,10 @@ class ClaimTable:
                 return values[first_number - saved_count :]
         return ()
 
-    def list_saving_stations(self, stream_id: str) -> list[int]:
-        """Return the other stations that have just saved a token of the stream."""
-        return [key for key, claim in self._get_claims(stream_id).items() if claim.last_values is not None]
+    def list_saves(self, stream_id: str) -> list[tuple[int, int]]:
+        """Return each other station that has just saved a token of the stream, and its saved count."""
+        claims = self._get_claims(stream_id).items()
+        return [(key, claim.saved_count or 0) for key, claim in claims if claim.last_values is not None]
 
     def has_follower(self, stream_id: str) -> bool:
         return any(claim.saved_count is None for claim in self._get_claims(stream_id).values())

@@ -15,13 +15,13 @@ An API key without a rebuild has twice the limit, so that another key cannot tak
 
 class RecoveryLimit:
     def __init__(self, rebuilding: Iterable[StreamRequirements], stream_count: int) -> None:
-        """Only the resumes in rebuilding count. stream_count is that of the streams with a lane."""
-        self._rebuild_counts = Counter(item.scope for item in rebuilding if item.is_resume)
+        """Only the recoveries in rebuilding count. stream_count is that of the streams with a lane."""
+        self._rebuild_counts = Counter(item.scope for item in rebuilding if item.is_recovery)
         self._limit = max(MIN_RECOVERY_LIMIT, RECOVERING_SHARE * stream_count)
 
     def may_start(self, requirements: StreamRequirements) -> bool:
         limit = self._limit * (1 if self._rebuild_counts[requirements.scope] else 2)
-        return not requirements.is_resume or self._rebuild_counts.total() < limit
+        return not requirements.is_recovery or self._rebuild_counts.total() < limit
 
     def record_start(self, requirements: StreamRequirements) -> None:
-        self._rebuild_counts[requirements.scope] += requirements.is_resume
+        self._rebuild_counts[requirements.scope] += requirements.is_recovery
