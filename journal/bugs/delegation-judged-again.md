@@ -13,8 +13,8 @@ The grace period of a drain also covered only a station's own generations, and a
 
 | Value | Reached when | The next generation skips |
 | --- | --- | --- |
-| `WITHIN_LIMITS` | The first station's queue has passed it | `max_streams` and the conditions of `flex` |
-| `COMPLETE` | A generation has had capacity | Also the congestion window, the prompt backlog and a drain's refusal. It is first in the queue |
+| `WITHIN_LIMITS` | The first station's queue has passed it | The conditions of `flex`, and the delegated streams' part of `max_streams` |
+| `COMPLETE` | A generation has had capacity | Also `max_streams`, the congestion window, the prompt backlog and a drain's refusal. It is first in the queue |
 
 Between two generations, the stream's station counts it against `max_streams` and reports that to the others. A drained station starts to follow nothing, but continues until its grace period ends.
 
@@ -27,3 +27,11 @@ The first version of that renewed it only at the station that had lost its link,
 
 **Tests.** `tests/faults/test_delegated_admission.py`: 13 of its 14 cases fail without this fix and those of [the stop string](stop-string-after-delegation.md),
 [the abandoned prompt](abandoned-delegated-prompt.md) and [the drain](drain-cuts-last-tokens.md). The testers' four scripts hold, with 16 trials of the first.
+
+## What the fix broke
+
+| Found by | What happened | Cause | Fix and test |
+| --- | --- | --- | --- |
+| The tester of the fix | Of 28 admitted prompts at a station that lost its links, 10 ended with `generation_stalled`. 7519c25f finished all | They ranked as resumes, so the recovery limit gave workers to 16 | The limit counts only streams with a token. `test_delegated_prompts_do_not_wait_for_the_recovery_limit` |
+| The same | A preempted stream continued at a following station, beyond `max_streams`, in 7 of 16 attempts | The follower read the last token of the refused generation, and took it for an admission | A token counts only while its generator has a claim. `test_follower_of_a_preempted_generation_is_admitted_again` |
+| An existing test | Two stations without a link both passed on a key's last slot | The delegate no longer checked `max_streams` | It checks a new request against the running generations, without the delegated streams |

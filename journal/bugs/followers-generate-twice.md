@@ -4,8 +4,10 @@
 
 **Cause.** Every follower takes over when a claim ends, and nothing stopped a generation for another station's claim.
 
-**Fix.** A station stops and follows when another announces a saved token, if that one has the lower node id or its own generation has saved nothing. Both cannot yield: one without a save has announced nothing.
+**Fix.** A station stops and follows when another announces a token later than its own last save: the next token if the other has the lower node id, and otherwise the third.
+
+**Failed attempt.** At first a lower node id yielded only if it had never saved. A paused station had, and then ran behind its successor without ever announcing a token, so the tester's script still had two generations in 1 of 5 trials.
 
 **Not chosen.** The node id alone would stop a working generation for one that is still queued or rebuilding.
 
-**Test.** `test_followers_of_a_lost_station_end_with_one_generation`, with each of the two being the slow one.
+**Tests.** `test_followers_of_a_lost_station_end_with_one_generation` and `test_station_that_continues_behind_another_generation_stops_its_own`.

@@ -130,3 +130,13 @@ def test_drain_counts_a_stream_whose_generation_has_ended(tiny_model):
     set_drained_nodes(cluster, [stream.station])
     cluster.wait_until(lambda: not count_draining_streams(cluster), 30)
     assert stream.end_time and len(stream.tokens) == 60
+
+
+def test_delegated_prompts_do_not_wait_for_the_recovery_limit(tiny_model, monkeypatch):
+    monkeypatch.setattr("orbitmesh.station.bands.scheduler.recovery_limit.MIN_RECOVERY_LIMIT", 1)
+    cluster = start_mesh(tiny_model, None, *BANDS, "board.gflops=2.5")
+    streams = [open_stream(cluster, create_token_ids(450, seed), 1) for seed in range(2)]
+    cluster.wait_until(lambda: all(stream.stream_id for stream in streams), 3)
+    cut_station(cluster, 0)
+    for stream in streams:
+        stream.check_reply()

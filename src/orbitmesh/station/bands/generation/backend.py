@@ -259,7 +259,7 @@ class BandBackend:
             return
         stream = generation.get_requirements()
         stream.weight = self._services.accounts.get_limits(stream.scope).weight
-        stream.is_retry = generation.is_retry
+        stream.is_retry, stream.is_first_prefill = generation.is_retry, not generation.has_output
         stream.stream_digest = generation.stream_digest
         if generation.is_unplaced:
             stream.preemptible_tier = self._preemptible_tiers[key] = self._get_preemptible_tier(generation)
