@@ -302,3 +302,19 @@ def test_streams_are_released_after_a_lost_reply_to_the_last_save(stations, clie
         lambda: all(int(key.split("/")[1]) < batch.expires_at for key in read_keys(stations, "retention/"))
     )
     assert not behaviors
+
+
+@pytest.mark.parametrize("iteration_count", range(4))
+def test_runner_keeps_a_cancellation_that_follows_its_event(iteration_count):
+    async def cancel_after_event():
+        is_due = asyncio.Event()
+        task = asyncio.create_task(runner.wait_until_due(is_due, 60))
+        await asyncio.sleep(0.001)
+        is_due.set()
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        was_pending = task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled() == was_pending
+
+    asyncio.run(cancel_after_event())

@@ -40,7 +40,8 @@ class BatchEndpoints:
         self.runner = BatchRunner(
             BatchServices(
                 context, self._store, self._files, self._batches, generator, self._can_run, self._is_permitted
-            )
+            ),
+            len(station.context.nodes.stations),
         )
 
     def add_routes(self, app: FastAPI) -> None:

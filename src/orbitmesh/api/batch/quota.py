@@ -56,6 +56,20 @@ class Quota:
         self, transaction: Transaction, scope: str, charge: Mapping[Resource, int], bound: Bound = "share"
     ) -> TransactionResult:
         """Run a transaction that adds charge to what scope holds. Raises ApiError if that exceeds bound."""
+        try:
+            return await self._write_within_bound(transaction, scope, charge, bound)
+        except ApiError as error:
+            if error.code == "store_unavailable":
+                raise
+            # A refusal can be due to transaction itself, if it has applied and its reply was lost.
+            check = Transaction(conditions=transaction.conditions, read_prefixes=transaction.read_prefixes)
+            if (result := await self._store.execute(check, scope)).succeeded:
+                raise
+            return result
+
+    async def _write_within_bound(
+        self, transaction: Transaction, scope: str, charge: Mapping[Resource, int], bound: Bound
+    ) -> TransactionResult:
         arrival_time = time.monotonic()
         async with self._scope_locks[scope]:
             while True:
@@ -68,12 +82,7 @@ class Quota:
                 elif count.start_time < arrival_time:
                     await self._update_count(count)
                 else:
-                    break
-        # The count includes transaction itself, if it has applied and its reply was lost.
-        check = Transaction(conditions=transaction.conditions, read_prefixes=transaction.read_prefixes)
-        if (result := await self._store.execute(check, scope)).succeeded:
-            raise error
-        return result
+                    raise error
 
     async def _write_charge(
         self, transaction: Transaction, scope: str, charge: Mapping[Resource, int]

@@ -26,7 +26,8 @@ SWEEP_INTERVAL_S = 300.0
 class BatchRunner:
     """Every station has one. Two runs of a batch are harmless: they share its streams, and only one saves."""
 
-    def __init__(self, services: BatchServices) -> None:
+    def __init__(self, services: BatchServices, station_count: int) -> None:
+        self._station_count = station_count
         self._services = services
         self._id = secrets.token_hex(8)
         self._runs: dict[str, asyncio.Task[None]] = {}
@@ -41,9 +42,7 @@ class BatchRunner:
         sweeper = asyncio.create_task(self._sweep_periodically())
         try:
             while True:
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(self.is_poll_due.wait(), POLL_INTERVAL_S)
-                self.is_poll_due.clear()
+                await wait_until_due(self.is_poll_due, POLL_INTERVAL_S)
                 with _contain_exceptions():
                     await self._poll_leases()
         finally:
@@ -85,17 +84,23 @@ class BatchRunner:
 
     async def _sweep_periodically(self) -> None:
         while True:
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._is_sweep_due.wait(), SWEEP_INTERVAL_S * random.uniform(0.5, 1.0))
-            self._is_sweep_due.clear()
+            await wait_until_due(self._is_sweep_due, SWEEP_INTERVAL_S * random.uniform(0.5, 1.0))
             batches, files = self._services.batches, self._services.files
-            for sweep in (
-                batches.sweep_batches,
-                files.delete_expired_files,
-                files.content.delete_orphaned_content,
-            ):
+            sweeps = [batches.sweep_batches, files.delete_expired_files]
+            # This search takes a request per file, so one station runs it per interval, on average.
+            if random.randrange(self._station_count) == 0:
+                sweeps.append(files.content.delete_orphaned_content)
+            for sweep in sweeps:
                 with _contain_exceptions():
                     await sweep()
+
+
+async def wait_until_due(is_due: asyncio.Event, timeout_s: float) -> None:
+    """Python 3.11's asyncio.wait_for discards a cancellation that arrives together with the event."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await is_due.wait()
+    is_due.clear()
 
 
 async def _finish_run(run: BatchRun) -> None:
