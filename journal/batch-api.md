@@ -1,6 +1,6 @@
 # The Batch API
 
-To summarize 200 logs, a user had to write a queue, and that queue competed with interactive requests. [Batches](../docs/batches.md) describes the result.
+To summarize 200 logs, a user had to write a queue, and that queue competed with interactive requests. [Batches](../docs/batches.md) describes the result, and [a later entry](file-storage.md) how files share the store with tokens.
 All figures are measured on real processes: `small` with the stand-in, with the cluster and its clients on 3 cores.
 
 ## Design

@@ -16,4 +16,4 @@ migrations that touch its next lane, and decides first in each tick.
 **Rerun.** The reproduction scripts `one_failed_write_blocks_rollout`, also with `--bands`, and `rollout_and_repair_deadlock` exit 0.
 
 **Cost.** Where a block needs over 180 s to pass along a lane, a satellite asks a station, so the block goes up twice. Two lanes that share a satellite
-because another one has failed still cannot switch until it recovers. `waiting_reason` says so.
+because another one has failed could not switch until it recovered, which [a later fix](shared-satellite-blocks-rollout.md) removed.
