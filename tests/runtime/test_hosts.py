@@ -216,8 +216,12 @@ def test_cluster_survives_the_drain_and_the_replacement_of_a_host(tmp_path, tiny
         third = start_host("c")
         third.wait_until_ready()
         assert third.get_status()["time"] > times[3]
-        block_counts = [third.get_node(name)["details"].get("block_count") for name in names[1:]]
-        assert block_counts == [details[name].get("block_count") for name in names[1:]]
+        for name in names[1:]:
+            before, after = details[name], third.get_node(name)["details"]
+            if after.get("epochs") == before.get("epochs"):
+                assert after.get("block_count") == before.get("block_count")
+            else:  # On a slow host, the repair of the killed satellite's lane has assigned further blocks.
+                assert after["block_count"] >= before["block_count"]
         wait_until(lambda: get_state_counts(first) == {"running": 55, "killed": 1})
         wait_until(lambda: first.get_status()["migrated_bytes"] > 0)
         second.inject_fault("kill", nodes=["store-0"])
