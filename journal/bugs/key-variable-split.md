@@ -8,4 +8,4 @@
 
 **Failed attempt.** The first fix took the whole value as one key. But the variable is the only way to give several unnamed keys outside the process list, and an earlier tester's harness, which does that, got a 401 for each of them.
 
-**Test.** `test_words_of_a_passphrase_do_not_become_keys`.
+**Test.** `test_words_of_a_passphrase_do_not_become_keys`. The tester's script exits with 0.

@@ -8,4 +8,4 @@
 
 **Cost and limit.** An adoption takes 5 s longer. A cluster that is paused, or has a `time_scale` above 5, can be missed, and so can a second cluster on copies of the directories.
 
-**Test.** `test_empty_directory_adopts_a_store_only_if_no_cluster_writes_to_it`.
+**Test.** `test_empty_directory_adopts_a_store_only_if_no_cluster_writes_to_it`. The tester's script exits with 0.

@@ -8,4 +8,4 @@
 
 **Limit.** An id of an earlier release names no tokenizer, so the first start after the upgrade cannot see such a change.
 
-**Test.** `test_first_model_with_another_tokenizer_is_not_combined_with_the_deployed_weights`.
+**Test.** `test_first_model_with_another_tokenizer_is_not_combined_with_the_deployed_weights`. The tester's script exits with 0.
