@@ -23,6 +23,21 @@ llguidance also refused a `multipleOf` of 0.07 or 0.0003, because it multiplies 
 5,000 random schemas of all types, strict and not, were compared with 7519c25f and with `jsonschema` on 40 values each: no valid value was lost, and no invalid one allowed.
 33 of the 10,000 grammars are newly accepted. 9 are newly refused, each for a subschema that contradicts itself. That comparison also found my mistakes with `maxLength: 0`, and with `format` beside a list of types.
 
+Granite 3.1, decoded greedily by the reference, without the schema in its prompt:
+
+| The prompt's value | Schema | 7519c25f | Now |
+| --- | --- | --- | --- |
+| -0.50 | -90 to 90 | -0.50234375 | -0.50 |
+| 5e-5 | Above 0, up to 1 | 0.0005 | 5e-5 |
+| 2.50 | Up to 2.5, in cents | 2.5 | 2.50 |
+| 5.0 | An integer | 5 | 5 |
+| Avogadro's number | At least 0 | 6.0221407612715254 | 6.02214076. The grammar allows `e23` there, but the model chose a forbidden token |
+| 85 percent | 0 to 1 | 0.85 | 0.85 |
+| 8, which is invalid | 0 to 5 | 0.8 | 8.0000000000000012e-05 |
+| 1.5, which is invalid | 0 to 1 | 1.0 | 1.5254901960784313e-05 |
+
+The last two are valid but worse than before. A mask cannot tell the 8 of an invalid 8 from that of a valid 8e-5, and I chose to keep valid values.
+
 **Cost** (CPU in one process, single runs with Granite's vocabulary). A mask takes 0.06 to 0.10 ms, as before. 100 different fractional ranges compile in 0.11 s instead of 0.03 s, and 300 exceed the limit of 0.25 s, which they met before.
 128 small functions compile in about 0.15 s instead of 0.11 s. In a range such as 0 to 1, any first digit is now possible, because it can start `5e-5`. A model that means a value outside the range is then led to an exponent.
 
