@@ -87,7 +87,7 @@ class FleetModel:
             for key, stream in scheduled.items():
                 self._advance_stream(active[key], stream)
         self.counts["prompt steps"] += len(scheduler._prefill._prompts)
-        self.counts["pipeline steps"] += scheduler._prefill.get_backlog(now).speed
+        self.counts["pipeline steps"] += sum(1 / item.slowdown for item in scheduler._prefill._queues)
         self.now += STEP_S
 
     def _report_links(self):

@@ -129,7 +129,7 @@ def test_prompt_that_follows_an_outdated_offer_moves_to_a_cell_with_room(cluster
     first = open_stream(cluster, prompt, 300)
     first.wait_for_tokens(10)
     (scheduler,) = list_schedulers(cluster, get_cell(cluster, first))
-    monkeypatch.setattr(scheduler._admission, "_has_prompt_room", lambda _item: False)
+    monkeypatch.setattr(scheduler._admission, "_has_prompt_room", lambda _stream, _now: False)
     turn = open_stream(cluster, (*prompt, *create_token_ids(20, seed=1)), 5)
     turn.check_reply()
     assert get_cell(cluster, turn) != get_cell(cluster, first)

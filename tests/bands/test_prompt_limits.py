@@ -45,6 +45,11 @@ def place_prompts(driver, prompts, station_index=0):
     return sorted(placements)
 
 
+def get_backlog(driver):
+    (backlog,) = driver.scheduler._prefill.get_backlogs(driver.cluster.now).values()
+    return backlog
+
+
 def get_seat_offer(driver, prompt_count, prompt_length):
     place_prompts(driver, [])
     place_prompts(driver, create_prompts(range(prompt_count), prompt_length))
@@ -90,9 +95,9 @@ def test_burst_is_admitted_only_up_to_the_limit_and_the_rest_in_order_of_arrival
 def test_burst_on_slow_boards_is_admitted_up_to_the_maximum_wait(tiny_model):
     driver = SchedulerDriver(tiny_model, *WIDE_SHELL, "board.gflops=0.5")
     place_prompts(driver, [])
-    speed = driver.scheduler._prefill.get_backlog(driver.cluster.now).speed
+    speed = get_backlog(driver).speed
     placements = driver.place_streams(create_prompts(range(200), 65))
-    admitted = driver.scheduler._prefill.get_backlog(driver.cluster.now)
+    admitted = get_backlog(driver)
     assert len(placements) < admitted.prompt_limit
     expected_wait_s = MAX_WAIT_S + 64 * DEADLINE_PER_POSITION_S
     assert sum(item.work_s for item in admitted.prompts) / speed == pytest.approx(expected_wait_s, rel=0.1)
@@ -105,13 +110,12 @@ def test_full_pipelines_still_admit_a_resume_a_cached_prompt_and_another_key(dri
     assert place_prompts(driver, [*create_prompts([999], 5), *others], station_index=1) == [1000, 1001, 1002]
 
 
-@pytest.mark.parametrize(("prompt_count", "backlogged_scopes"), [(12, ()), (17, ("key",))])
-def test_long_prompts_close_their_key_only_if_one_would_wait_a_minute(
-    tiny_model, prompt_count, backlogged_scopes
-):
+def test_long_prompts_that_fill_the_pipelines_leave_room_for_a_short_one(tiny_model):
     """Each prompt needs about 30 s of a pipeline."""
-    message = get_seat_offer(SchedulerDriver(tiny_model), prompt_count, 1900)
-    assert message.backlogged_scopes == backlogged_scopes
+    driver, prompts = SchedulerDriver(tiny_model), create_prompts(range(17), 1900)
+    assert not get_seat_offer(driver, 17, 1900).backlogged_scopes
+    keys = place_prompts(driver, [*prompts, *create_prompts([100], 5)])
+    assert len(keys) < len(prompts) and 100 in keys
 
 
 def test_new_prompt_waits_for_the_overdue_prompts_and_overtakes_the_others():

@@ -132,9 +132,10 @@ def test_prefill_backlog_counts_lateness_through_a_short_calm(tiny_model, monkey
     """The backlog falls to its limit at about the request's timeout, so either outcome may be right."""
     predictions, update_offer = [], SlotAdmission.update_offer
 
-    def record_prediction(admission, streams, backlog):
-        update_offer(admission, streams, backlog)
-        predictions.append((admission._slowdown, admission._loads.get_load("")))
+    def record_prediction(admission, streams, backlogs):
+        update_offer(admission, streams, backlogs)
+        (backlog,) = backlogs.values()
+        predictions.append((admission._slowdown, backlog.predict_loads(admission._slowdown).get_load("")))
 
     monkeypatch.setattr(SlotAdmission, "update_offer", record_prediction)
     cluster, prompts, latest = open_stream_behind_backlog(tiny_model, 0.012, 60, 2)

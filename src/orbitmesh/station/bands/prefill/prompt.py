@@ -40,6 +40,7 @@ class Prompt:
         self._cell, self._boards = cell, boards
         self._position_s = position_s
         self._arrival_time = now
+        self._total_s = position_s * stream.requirements.prefill_count
         self.update_progress()
 
     def update_progress(self) -> None:
@@ -75,9 +76,9 @@ class Prompt:
 
     def describe_work(self, now: float) -> WaitingWork:
         item = self.stream.requirements
-        return WaitingWork(
-            item.scope, item.weight, self.work_s, self.deadline - now, item.is_resume, item.tier
-        )
+        busy_s = (self._total_s - self.work_s) * (self.pipeline.slowdown if self.pipeline else 1.0)
+        delay_s, slack_s = now - self._arrival_time - busy_s, self.deadline - now
+        return WaitingWork(item.scope, item.weight, self.work_s, slack_s, item.is_resume, item.tier, delay_s)
 
     def get_copy_time(self) -> float:
         """Return the link time of one layer's rows."""

@@ -17,7 +17,13 @@ from orbitmesh.station.bands.prefill.layout_search import sum_hop_delays
 from orbitmesh.station.bands.prefill.pipeline import Pipeline, PipelineDepths
 from orbitmesh.station.bands.prefill.prompt import Prompt
 from orbitmesh.station.bands.prefill.urgent_pipeline import plan_urgent_pipeline
-from orbitmesh.station.bands.scheduler.backlog import MAX_SLACK_S, Backlog, WaitingWork
+from orbitmesh.station.bands.scheduler.backlog import (
+    MAX_DELAY_S,
+    MAX_SLACK_S,
+    Backlog,
+    PipelineQueue,
+    WaitingWork,
+)
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.recovery_limit import RecoveryLimit
 from orbitmesh.station.bands.scheduler.scheduled_stream import PrefillAssignment, ScheduledStream
@@ -33,6 +39,8 @@ COLUMN_DELAY_S = 0.02
 """A copy along a ring shares its links with pairs, so each column counts as this much more delay."""
 TRAILING_ROW_COUNT = 16
 """The new rows whose copy to the lane is not hidden behind the prefill."""
+OVERRUN_COST = 10.0
+"""The cost of each second by which a pipeline would delay a prompt beyond MAX_DELAY_S, and longer than another."""
 TRANSFER_COST_S = 2.0
 """A running prompt changes its pipeline only to save more than this, beyond the copy of its rows."""
 
@@ -62,18 +70,23 @@ class PrefillScheduler:
                 prompt.pipeline = self._layout.adopt_pipeline(stream.requirements.model, placement.workers)
         return True
 
-    def get_backlog(self, now: float) -> Backlog:
-        unfinished = (prompt for stream, prompt in self._prompts.items() if stream.requirements.prefill_count)
-        prompts = [prompt.describe_work(now) for prompt in unfinished]
-        position_s = self._depths.stop_time.get_interval(0, 1)
-        prompts += [
-            WaitingWork(
-                item.scope, item.weight, position_s * item.prefill_count, MAX_SLACK_S, True, item.tier
-            )
-            for item in self._postponed
-        ]
-        speed = sum(1 / pipeline.slowdown for pipeline in self._layout.pipelines)
-        return Backlog(prompts, speed or 1.0, position_s)
+    def get_backlogs(self, now: float) -> dict[Region, Backlog]:
+        """Return those of the regions that have a pipeline."""
+        regions = dict.fromkeys(pipeline.region for pipeline in self._queues)
+        return {region: self._get_backlog(region, now) for region in regions}
+
+    def describe_work(self, stream: ScheduledStream, now: float) -> WaitingWork:
+        """Return the work of a stream that has no prompt here yet."""
+        return self._create_prompt(stream, now).describe_work(now)
+
+    def find_region(self, stream: ScheduledStream) -> Region:
+        """The workers must reach the lane's members or, without any that work, the station."""
+        components, groups = self._boards.components, stream.placement.lane.groups if stream.placement else ()
+        members = (key for key in chain(*groups) if components[key] >= 0)
+        if (origin := next(members, None)) is None:
+            delays = np.minimum(self._cell.view.get_route_delays(stream.station), 1.0)
+            origin = int(np.argmin(delays + 2 * (components < 0)))
+        return Region(stream.requirements.model, components.item(origin))
 
     def list_pipelines(self) -> list[tuple[int, ...]]:
         """Return the satellites of each pipeline, in the order of their first stops."""
@@ -87,7 +100,7 @@ class PrefillScheduler:
         if not (prompts or is_review):
             return
         self._update_boards(streams)
-        regions = {prompt: self._find_region(prompt) for prompt in prompts}
+        regions = {prompt: self.find_region(prompt.stream) for prompt in prompts}
         self._update_queues()
         if is_review or self._needs_layout(regions):
             self._layout_time = now
@@ -157,15 +170,28 @@ class PrefillScheduler:
         due_lanes = (stream.lane for stream, prompt in self._prompts.items() if not prompt.lends_seat)
         self._boards.update_boards(busy_lanes, filter(None, chain(due_lanes, (s.next_lane for s in streams))))
 
-    def _find_region(self, prompt: Prompt) -> Region:
-        """The workers must reach the lane's members or, if those are lost, the station."""
-        stream, components = prompt.stream, self._boards.components
-        assert stream.placement is not None
-        members = (key for key in chain(*stream.placement.lane.groups) if components[key] >= 0)
-        if (origin := next(members, None)) is None:
-            delays = np.minimum(self._cell.view.get_route_delays(stream.station), 1.0)
-            origin = int(np.argmin(delays + 2 * (components < 0)))
-        return Region(stream.requirements.model, components.item(origin))
+    def _get_backlog(self, region: Region, now: float, omitted: Prompt | None = None) -> Backlog:
+        works = {
+            prompt: prompt.describe_work(now)
+            for stream, prompt in self._prompts.items()
+            if stream.requirements.prefill_count and prompt is not omitted
+            if prompt.pipeline and prompt.pipeline.region == region
+        }
+        position_s = self._depths.stop_time.get_interval(0, 1)
+        postponed = [
+            WaitingWork(
+                item.scope, item.weight, position_s * item.prefill_count, MAX_SLACK_S, True, item.tier
+            )
+            for item in self._postponed
+            if item.model == region.model
+        ]
+        queues = [
+            PipelineQueue(pipeline.slowdown, tuple(works[prompt] for prompt in prompts if prompt in works))
+            for pipeline, prompts in self._queues.items()
+            if pipeline.region == region
+        ]
+        speed = sum(1 / queue.slowdown for queue in queues)
+        return Backlog([*works.values(), *postponed], speed, position_s, queues)
 
     def _update_queues(self) -> None:
         self._queues = {pipeline: [] for pipeline in self._layout.pipelines}
@@ -195,13 +221,15 @@ class PrefillScheduler:
         # A substitute for an owner without memory has other work, and halves the prompt's speed.
         lacks_room = self._cell.budget.count_fitting_layers(requirements) <= 0
         graph, link_delays = self._cell.context.contact_plan.graph, self._cell.view.get_link_delays()
-        costs = {}
-        for pipeline in (item for item in self._queues if item.region == region):
+        costs, pipelines = {}, [item for item in self._queues if item.region == region]
+        delays = self._get_backlog(region, now, prompt).predict_delays(prompt.describe_work(now), 1.0)
+        for pipeline, delay_s in zip(pipelines, delays, strict=True):
             owners = list(list_owners(pipeline.workers))
             row_count = prompt.count_unshared_rows(self._queues[pipeline])
             costs[pipeline] = (
                 self._get_time(prompt, pipeline) * (1 + lacks_room[owners].any())
                 + pipeline.slowdown * prompt.get_tail_cost(self._queues[pipeline], now)
+                + OVERRUN_COST * max(delay_s - max(MAX_DELAY_S, min(delays)), 0.0)
                 + sum_hop_delays(graph, link_delays, self._depths.list_stops(pipeline))
                 + float((trailing_costs[owners] + row_count * history_costs[owners]).mean())
             )

@@ -10,7 +10,9 @@ from orbitmesh.protocol.scheduler_messages import Placement, Placements, StreamR
 from orbitmesh.protocol.tiers import DEFAULT_TIER
 from orbitmesh.station.admission.preemption import StreamCounts
 from orbitmesh.station.admission.refusal_history import FirstTimeTable
-from orbitmesh.station.bands.scheduler.backlog import Backlog
+from orbitmesh.station.bands.prefill.boards import Region
+from orbitmesh.station.bands.prefill.scheduler import PrefillScheduler
+from orbitmesh.station.bands.scheduler.backlog import MAX_DELAY_S, Backlog
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
 from orbitmesh.station.bands.scheduler.recovery_limit import RecoveryLimit
@@ -19,12 +21,15 @@ from orbitmesh.station.bands.scheduler.slot_preemption import SlotPreemption
 
 SLOWDOWN_LATENESS_S = 0.004
 """Above this average lateness, all prefill is predicted to slow in proportion to it."""
+EMPTY_BACKLOG = Backlog((), 1.0, 0.0)
+"""That of a region without a pipeline. Its first prompt gets one."""
 
 
 class SlotAdmission:
-    def __init__(self, cell: Cell, allocator: LaneAllocator) -> None:
+    def __init__(self, cell: Cell, allocator: LaneAllocator, prefill: PrefillScheduler) -> None:
         self._cell = cell
         self._allocator = allocator
+        self._prefill = prefill
         self._preemption = SlotPreemption(cell, allocator)
         self.foreign_counts = StreamCounts()
         """The streams of the other cells."""
@@ -41,10 +46,9 @@ class SlotAdmission:
         self._backlogged_scopes: tuple[str, ...] | None = ()
         self._waiting: list[ScheduledStream] = []
         """The streams without a lane, in the order of their arrival."""
-        self._backlog = Backlog((), 1.0, 0.0)
-        """That of the last offer, with the prompts that have got a lane since."""
+        self._backlogs: dict[Region, Backlog] = {}
+        """Those of the last offer, with the prompts that have got a lane since."""
         self._slowdown = 1.0
-        self._loads = self._backlog.predict_loads(self._slowdown)
 
     def record_lateness(self, station: int, lateness_s: float) -> None:
         self._lateness_by_station[station] = lateness_s
@@ -73,7 +77,7 @@ class SlotAdmission:
             if not (item.prefill_count or limit.may_start(item)):
                 resumes.append(item)
                 continue
-            if not (item.is_resume or self._may_start_prompt(item, resumes)):
+            if not (item.is_resume or self._may_start_prompt(stream, resumes, now)):
                 stream.is_stranded = not self._cell.view.is_whole_shell
                 continue
             self._cell.budget.release_earlier_generations(item)
@@ -82,7 +86,7 @@ class SlotAdmission:
                 self._resume_times.remove_key(item.stream_digest)
                 counts[item.scope, item.tier] += 1
                 if item.prefill_count:
-                    self._record_backlog(self._backlog.add_prompt(item))
+                    self._add_prompt(stream, now)
                 else:
                     limit.record_start(item)
             else:
@@ -93,14 +97,17 @@ class SlotAdmission:
         self._resuming_scopes, self._full_stations = {item.scope for item in resumes}, full_stations
         self._is_full = any(map(self._reaches_cell, full_stations))
 
-    def update_offer(self, streams: list[ScheduledStream], backlog: Backlog) -> None:
-        """streams have lanes, and backlog has their prompts."""
+    def update_offer(self, streams: list[ScheduledStream], backlogs: dict[Region, Backlog]) -> None:
+        """streams have lanes, and backlogs have their prompts. Any region with room makes an offer."""
         self._slowdown = get_host_slowdown([self._lateness_by_station[item.station] for item in streams])
-        self._record_backlog(backlog)
+        self._backlogs = backlogs
         if not self._cell.view.is_whole_shell:
             # Stations choose a cell by its offer, and a request has time to try only two.
             self._is_full = self._is_full or not self._allocator.has_free_slot()
-        loads, new_scope_load = self._loads
+        predictions = [
+            (item.predict_loads(self._slowdown), item) for item in backlogs.values() or [EMPTY_BACKLOG]
+        ]
+        (loads, new_scope_load), backlog = min(predictions, key=lambda item: item[0].get_highest())
         scopes = tuple(scope for scope, load in loads.items() if load > 1)
         self._backlogged_scopes = None if new_scope_load > 1 else scopes
         open_load = max([new_scope_load, *(load for load in loads.values() if load <= 1)])
@@ -110,7 +117,7 @@ class SlotAdmission:
         free_count = 0 if self._is_full else max(self._allocator.count_slots() - len(streams), 1)
         self._free_slot_count = min(free_count, max(share, 1))
         slot_share = 1 - free_count / max(free_count + len(streams), 1)
-        self._load = max(slot_share, new_scope_load, *loads.values())
+        self._load = max(slot_share, *(item.get_highest() for item, _ in predictions))
 
     def create_message(self, station: int, placements: dict[int, Placement]) -> Placements:
         scopes = self._backlogged_scopes
@@ -138,21 +145,32 @@ class SlotAdmission:
         view = self._cell.view
         return bool(np.isfinite(view.get_route_delays(station)[view.get_usable()]).all())
 
-    def _may_start_prompt(self, item: StreamRequirements, resumes: list[StreamRequirements]) -> bool:
+    def _may_start_prompt(
+        self, stream: ScheduledStream, resumes: list[StreamRequirements], now: float
+    ) -> bool:
         """resumes are of its tier or a higher one, and have got no slot in this pass."""
+        item = stream.requirements
         if any((resume.scope, resume.model) == (item.scope, item.model) for resume in resumes):
             return False
-        return not item.prefill_count or self._has_prompt_room(item)
+        return not item.prefill_count or self._has_prompt_room(stream, now)
 
-    def _has_prompt_room(self, item: StreamRequirements) -> bool:
+    def _has_prompt_room(self, stream: ScheduledStream, now: float) -> bool:
         """A priority prompt may use the default tier's room, or else its own."""
-        return any(
-            self._backlog.predict_loads(self._slowdown, tier, item.weight).get_load(item.scope) <= 1
-            for tier in {max(item.tier, DEFAULT_TIER), item.tier}
+        item, backlog = (
+            stream.requirements,
+            self._backlogs.get(self._prefill.find_region(stream), EMPTY_BACKLOG),
         )
+        if all(
+            backlog.predict_loads(self._slowdown, tier, item.weight).get_load(item.scope) > 1
+            for tier in {max(item.tier, DEFAULT_TIER), item.tier}
+        ):
+            return False
+        delays = backlog.predict_delays(self._prefill.describe_work(stream, now), self._slowdown)
+        return min(delays, default=0.0) <= MAX_DELAY_S
 
-    def _record_backlog(self, backlog: Backlog) -> None:
-        self._backlog, self._loads = backlog, backlog.predict_loads(self._slowdown)
+    def _add_prompt(self, stream: ScheduledStream, now: float) -> None:
+        region, work = self._prefill.find_region(stream), self._prefill.describe_work(stream, now)
+        self._backlogs[region] = self._backlogs.get(region, EMPTY_BACKLOG).add_prompt(work)
 
 
 def count_streams(streams: Iterable[ScheduledStream]) -> StreamCounts:

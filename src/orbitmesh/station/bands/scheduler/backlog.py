@@ -1,5 +1,6 @@
 """Predicts how long prompts wait for the pipelines, which decides whether an API key may send another."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -8,14 +9,17 @@ import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
-from orbitmesh.protocol.scheduler_messages import StreamRequirements
 from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER
-from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
 
 MAX_WAIT_S = 15.0
 """A key gets no slot while a new prompt, or one of its admitted ones, is predicted to wait longer."""
 MAX_SLACK_S = 45.0
 """A long prompt may also wait until its deadline, but only this much longer."""
+MAX_DELAY_S = 30.0
+"""A prompt joins a pipeline only if it, and each one that it overtakes, is predicted to take at most this
+much longer in all than on an idle one. The rest of a minute is for pipelines that slow down or close."""
+OVERTAKING_RESERVE_S = 10.0
+"""A new prompt leaves this much of it to later, shorter ones. Without that, only long prompts get in."""
 SHORT_POSITION_COUNT = 32
 """The length of that new prompt."""
 PROMPTS_PER_PIPELINE = 8
@@ -35,6 +39,38 @@ class WaitingWork(NamedTuple):
     """The time until its deadline."""
     is_resume: bool = False
     tier: int = DEFAULT_TIER
+    delay_s: float = 0.0
+    """The time for which it has already waited."""
+
+    @property
+    def rank(self) -> tuple[int, bool, float]:
+        """Its order within its scope."""
+        return self.tier, not self.is_resume, self.slack_s
+
+
+class PipelineQueue(NamedTuple):
+    slowdown: float
+    prompts: tuple[WaitingWork, ...]
+
+    def predict_delay(self, new: WaitingWork, host_slowdown: float, idle_slowdown: float) -> float:
+        """Return the longest total delay of new, and of the prompts of its scope and tier that it overtakes.
+
+        idle_slowdown is that of the pipeline which a prompt would get if no other waited.
+        """
+        peers = [item for item in self.prompts if item.tier == new.tier]
+        other_works = defaultdict[tuple[str, float], float](float)
+        for item in peers:
+            other_works[item.scope, item.weight] += item.work_s * (item.scope != new.scope)
+        higher_s = sum(item.work_s for item in self.prompts if item.tier < new.tier)
+        own_s = longest_s = 0.0
+        for item in sorted([*(item for item in peers if item.scope == new.scope), new], key=lambda x: x.rank):
+            own_s += item.work_s
+            if item.rank >= new.rank:
+                other_s = sum(min(work_s, own_s * key[1] / new.weight) for key, work_s in other_works.items())
+                time_s = self.slowdown * (higher_s + other_s + own_s) - idle_slowdown * item.work_s
+                delay_s = item.delay_s + host_slowdown * time_s + OVERTAKING_RESERVE_S * (item is new)
+                longest_s = max(longest_s, delay_s)
+        return longest_s
 
 
 class Loads(NamedTuple):
@@ -47,14 +83,21 @@ class Loads(NamedTuple):
     def get_load(self, scope: str) -> float:
         return self.by_scope.get(scope, self.new_scope)
 
+    def get_highest(self) -> float:
+        return max([self.new_scope, *self.by_scope.values()])
+
 
 @dataclass(frozen=True)
 class Backlog:
+    """The prompts and the pipelines of one model in one connected part of a cell."""
+
     prompts: Sequence[WaitingWork]
     speed: float
     """That of all pipelines together, in pipelines of the full depth."""
     position_s: float
     """The work of one position."""
+    queues: Sequence[PipelineQueue] = ()
+    """Of each pipeline. They lack the prompts that have none, or workers of their own."""
 
     @property
     def prompt_limit(self) -> float:
@@ -64,11 +107,18 @@ class Backlog:
         """Return the time for the prompts above the flex tier. No lane gives up a board for the others."""
         return sum(prompt.work_s for prompt in self.prompts if prompt.tier < FLEX_TIER) / self.speed
 
-    def add_prompt(self, item: StreamRequirements) -> "Backlog":
-        """Return the backlog with a prompt that has no pipeline yet."""
-        work_s, slack_s = self.position_s * item.prefill_count, DEADLINE_PER_POSITION_S * item.prefill_count
-        work = WaitingWork(item.scope, item.weight, work_s, slack_s, item.is_resume, item.tier)
-        return replace(self, prompts=[*self.prompts, work])
+    def predict_delays(self, work: WaitingWork, slowdown: float) -> list[float]:
+        """Return PipelineQueue.predict_delay for each of queues."""
+        idle_slowdown = max(min((queue.slowdown for queue in self.queues), default=1.0), 1.0)
+        return [queue.predict_delay(work, slowdown, idle_slowdown) for queue in self.queues]
+
+    def add_prompt(self, work: WaitingWork) -> "Backlog":
+        """Return the backlog with a prompt that has no pipeline yet, in the queue that delays it least."""
+        queues = list(self.queues)
+        if queues:
+            index = int(np.argmin(self.predict_delays(work, 1.0)))
+            queues[index] = PipelineQueue(queues[index].slowdown, (*queues[index].prompts, work))
+        return replace(self, prompts=[*self.prompts, work], queues=queues)
 
     def predict_loads(self, slowdown: float, tier: int = DEFAULT_TIER, weight: float | None = None) -> Loads:
         """Return the loads for a new prompt of tier. The prompts of lower tiers do not count.

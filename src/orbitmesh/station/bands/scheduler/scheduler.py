@@ -48,8 +48,8 @@ class BandScheduler:
         self._allocator = LaneAllocator(cell, random, now)
         self._mover = StreamMover(cell, self._allocator, now)
         self._replicas = ReplicaPlacer(cell, random)
-        self._admission = SlotAdmission(cell, self._allocator)
         self._prefill = PrefillScheduler(cell)
+        self._admission = SlotAdmission(cell, self._allocator, self._prefill)
 
     def record_links(self, report: LinkReport, now: float) -> None:
         bands = self.view.record_report(report, now)
@@ -119,9 +119,10 @@ class BandScheduler:
         streams = [stream for stream in streams if stream.lane]
         yield from self._replicas.update_replicas(streams, now)
         yield from self._prefill.schedule(streams, now)
-        backlog = self._prefill.get_backlog(now)
-        self._allocator.update_idle_board_cost(backlog.get_duration(), now)
-        self._admission.update_offer(streams, backlog)
+        backlogs = self._prefill.get_backlogs(now)
+        backlog_s = max((backlog.get_duration() for backlog in backlogs.values()), default=0.0)
+        self._allocator.update_idle_board_cost(backlog_s, now)
+        self._admission.update_offer(streams, backlogs)
 
     def count_streams(self) -> int:
         return sum(map(len, self._streams.values()))

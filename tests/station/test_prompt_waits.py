@@ -1,0 +1,52 @@
+"""On bands, a prompt is admitted only if a pipeline of its model will start it in time."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
+from orbitmesh.station.bands.scheduler.backlog import MAX_DELAY_S, PipelineQueue, WaitingWork
+from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
+from tests.bands.test_prompt_limits import WIDE_SHELL, create_prompts, place_prompts
+from tests.bands.test_seating import SchedulerDriver
+
+
+def check_burst(driver, model):
+    """Each prompt needs 15 s of a pipeline, so a third one in its queue would start too late."""
+    place_prompts(driver, [])
+    pipeline_count = sum(item.region.model == model for item in driver.scheduler._prefill._queues)
+    prompts = [replace(item, model=model) for item in create_prompts(range(30), 1000)]
+    assert pipeline_count < len(driver.place_streams(prompts)) <= 2 * pipeline_count < len(prompts)
+    return prompts
+
+
+def test_burst_of_long_prompts_is_admitted_as_far_as_the_pipelines_start_it_in_time(tiny_model):
+    check_burst(SchedulerDriver(tiny_model), FIRST_MODEL)
+
+
+def test_prompt_that_has_waited_too_long_is_overtaken_only_by_other_keys(tiny_model):
+    driver = SchedulerDriver(tiny_model, "constellation.plane_count=2", "service.ring_direction=along_planes")
+    waiting = create_prompts(range(1), 1900)
+    assert place_prompts(driver, waiting) == [0] and len(driver.scheduler.list_pipelines()) == 1
+    driver.cluster.run_for(MAX_DELAY_S)
+    place_prompts(driver, waiting)
+    assert place_prompts(driver, [*waiting, *create_prompts([1], 5), *create_prompts([2], 5, "other")]) == [
+        0,
+        2,
+    ]
+
+
+def test_idle_pipelines_of_another_model_admit_no_prompt_and_stay_open(tiny_model):
+    driver = SchedulerDriver(tiny_model, *WIDE_SHELL)
+    cluster, plans = driver.cluster, dict(enumerate(driver.cluster.get_current_plan()))
+    plans[0] = replace(plans[0], model="next")
+    driver.scheduler = BandScheduler(cluster.context, plans, (), Random(0), cluster.now)
+    prompts = check_burst(driver, "next")
+    assert 100 in place_prompts(driver, [*prompts, *create_prompts([100], 1000)])
+
+
+def test_other_keys_delay_a_prompt_only_by_their_share():
+    queue = PipelineQueue(1.0, (WaitingWork("a", 3, 100, 0),))
+    delays = [queue.predict_delay(WaitingWork("b", weight, 2, 0), 1.0, 1.0) for weight in (1, 3)]
+    assert delays[0] - delays[1] == pytest.approx(4)
