@@ -20,6 +20,8 @@ Each row is aimed at one mechanism below, but none was measured with the others 
 
 ## Stream slots
 
+The choice of victims in this section was later [replaced](preemption.md).
+
 | Option | Verdict |
 | --- | --- |
 | A fixed share per configured key | Not built. With 20 keys, the only active one would get 5% of an idle fleet |

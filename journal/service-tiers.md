@@ -11,6 +11,8 @@ Behind a bulk job, half of the urgent messages got a 429, and the rest waited up
 
 ## Seats
 
+This design was later [replaced](preemption.md).
+
 | Option | Verdict |
 | --- | --- |
 | The scheduler ends a stream | No. It saves about three messages' delay, but fixed lanes have no scheduler, and would need a second mechanism |

@@ -10,7 +10,6 @@ from orbitmesh.protocol.holder_messages import RowsHeld
 from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.station.admission.congestion_window import MIN_SIZE
-from orbitmesh.station.admission.queue import MAX_QUEUE_TIME_S
 from orbitmesh.station.bands.scheduler.admission import SLOWDOWN_LATENESS_S, SlotAdmission
 from tests.support.mesh_client import (
     create_token_ids,
@@ -94,8 +93,8 @@ def test_late_satellites_slow_the_prompts_of_a_band(tiny_model):
     assert first_token_delays[1] > 2 * first_token_delays[0]
 
 
-def open_stream_behind_backlog(checkpoint, lateness_s, late_s, calm_s, prompt_length=1500):
-    """The prompts are within the backlog's limit on boards that are on time, and over it on late ones."""
+def count_refused_prompts(checkpoint, lateness_s, late_s, calm_s):
+    """The prompts start in time on boards that are on time, and not all of them do on late ones."""
     cluster = start_mesh(checkpoint, None, *BANDS)
     open_stream(cluster, create_token_ids(2), 1500, return_trace=False).wait_for_tokens(1)
     set_lateness(cluster, lateness_s)
@@ -103,54 +102,37 @@ def open_stream_behind_backlog(checkpoint, lateness_s, late_s, calm_s, prompt_le
     if calm_s:
         set_lateness(cluster, 0.0)
         cluster.run_for(calm_s)
-    prompts = [open_stream(cluster, create_token_ids(prompt_length, seed), 1) for seed in range(9)]
-    cluster.run_for(1)
-    return cluster, prompts, open_stream(cluster, create_token_ids(2, 9), 1)
+    prompts = [open_stream(cluster, create_token_ids(750, seed), 1) for seed in range(16)]
+    cluster.wait_until(lambda: all(stream.stream_id or stream.error for stream in prompts), 10)
+    refused = [stream for stream in prompts if stream.error]
+    assert all(stream.error.code == "overloaded" and not stream.stream_id for stream in refused)
+    return len(refused)
 
 
 @pytest.mark.parametrize(
-    ("lateness_s", "late_s", "calm_s", "error_code"),
-    [(0.0, 0, 0, None), (0.25, 4, 22, None), (0.012, 60, 0, "overloaded")],
+    ("lateness_s", "late_s", "calm_s", "has_refusal"),
+    [
+        (0.0, 0, 0, False),
+        (0.25, 4, 22, False),
+        (0.012, 60, 0, True),
+        (0.012, 0, 2, False),
+    ],
 )
-def test_prefill_backlog_counts_lasting_lateness(tiny_model, lateness_s, late_s, calm_s, error_code):
-    _, prompts, latest = open_stream_behind_backlog(tiny_model, lateness_s, late_s, calm_s)
-    latest.wait_for_end()
-    assert (latest.error and latest.error.code) == error_code
-    assert not any(stream.error for stream in prompts)
-
-
-@pytest.mark.parametrize(("late_s", "error_code"), [(0, None), (60, "overloaded")])
-def test_prefill_backlog_refuses_a_prompt_after_a_short_calm(tiny_model, late_s, error_code):
-    """These prompts keep the backlog over its limit for longer than MAX_QUEUE_TIME_S."""
-    _, prompts, latest = open_stream_behind_backlog(tiny_model, 0.012, late_s, 2, prompt_length=1600)
-    latest.wait_for_end()
-    assert (latest.error and latest.error.code) == error_code
-    assert not any(stream.error for stream in prompts)
+def test_prefill_backlog_counts_lasting_lateness(tiny_model, lateness_s, late_s, calm_s, has_refusal):
+    assert bool(count_refused_prompts(tiny_model, lateness_s, late_s, calm_s)) == has_refusal
 
 
 def test_prefill_backlog_counts_lateness_through_a_short_calm(tiny_model, monkeypatch):
-    """The backlog falls to its limit at about the request's timeout, so either outcome may be right."""
-    predictions, update_offer = [], SlotAdmission.update_offer
+    slowdowns, update_offer = [], SlotAdmission.update_offer
 
-    def record_prediction(admission, streams, backlogs):
+    def record_slowdown(admission, streams, backlogs):
         update_offer(admission, streams, backlogs)
-        (backlog,) = backlogs.values()
-        predictions.append((admission._slowdown, backlog.predict_loads(admission._slowdown).get_load("")))
+        slowdowns.append(admission._slowdown)
 
-    monkeypatch.setattr(SlotAdmission, "update_offer", record_prediction)
-    cluster, prompts, latest = open_stream_behind_backlog(tiny_model, 0.012, 60, 2)
-    assert predictions[-1][1] > 1
-    predictions.clear()
-    while latest.error is None and not any(load <= 1 for _, load in predictions):
-        assert latest.stream_id is None
-        cluster.run_for(0.02)
-    cluster.run_until(latest.open_time + MAX_QUEUE_TIME_S)
+    monkeypatch.setattr(SlotAdmission, "update_offer", record_slowdown)
+    assert count_refused_prompts(tiny_model, 0.012, 60, 2)
     # An average over 30 updates, after 58 late ones and at most 6 on time.
-    expected_slowdown = 0.012 / SLOWDOWN_LATENESS_S * (1 - (29 / 30) ** 58) * (29 / 30) ** 6
-    assert predictions[-1][0] >= expected_slowdown
-    latest.wait_for_end()
-    assert latest.error is None or latest.error.code == "overloaded"
-    assert not any(stream.error for stream in prompts)
+    assert slowdowns[-1] >= 0.012 / SLOWDOWN_LATENESS_S * (1 - (29 / 30) ** 58) * (29 / 30) ** 6
 
 
 def test_resume_that_a_late_station_reads_is_refused_within_ten_seconds(tiny_model):

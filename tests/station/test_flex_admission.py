@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER
 from tests.bands.test_seating import SchedulerDriver, create_requirements
+from tests.station.test_admission_queue import SlotMesh
 from tests.station.test_fair_admission import start_slow_mesh
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
@@ -54,3 +55,11 @@ def test_flex_stream_leaves_the_fixed_lane_that_another_stream_joins(tiny_model)
         stream.check_reply()
     assert default.get_satellites(0) | default.get_satellites() <= shared_lane.satellite_blocks.keys()
     assert flex.get_satellites().isdisjoint(shared_lane.satellite_blocks)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Flex work starts only below half the load")
+def test_flex_request_gets_a_slot_that_no_other_request_needs():
+    mesh = SlotMesh(20)
+    mesh.submit_requests("a", 12)
+    (flex,) = mesh.submit_requests("b", 1, tier="flex")
+    assert flex.state == "running"

@@ -50,3 +50,18 @@ def test_other_keys_delay_a_prompt_only_by_their_share():
     queue = PipelineQueue(1.0, (WaitingWork("a", 3, 100, 0),))
     delays = [queue.predict_delay(WaitingWork("b", weight, 2, 0), 1.0, 1.0) for weight in (1, 3)]
     assert delays[0] - delays[1] == pytest.approx(4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The prompts join the remaining queues")
+def test_admitted_prompts_start_within_a_minute_after_pipelines_close(tiny_model):
+    driver = SchedulerDriver(tiny_model)
+    prompts = check_burst(driver, FIRST_MODEL)
+    keys = driver.place_streams(prompts)
+    streams = [item for item in prompts if item.key in keys]
+    driver.scheduler.record_drains(
+        frozenset(key for plan in driver.cluster.initial_plan[1:] for key in plan.stage_indexes)
+    )
+    for _ in range(3):
+        place_prompts(driver, streams)
+    queues = driver.scheduler._prefill._queues.items()
+    assert max(key.slowdown * sum(item.work_s for item in items[:-1]) for key, items in queues) <= 60

@@ -1,7 +1,7 @@
 """The scheduler's side of prefill: which streams get workers, and in which pipeline."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from itertools import chain
 
 import numpy as np
@@ -40,7 +40,7 @@ COLUMN_DELAY_S = 0.02
 TRAILING_ROW_COUNT = 16
 """The new rows whose copy to the lane is not hidden behind the prefill."""
 OVERRUN_COST = 10.0
-"""The cost of each second by which a pipeline would delay a prompt beyond MAX_DELAY_S, and longer than another."""
+"""The cost of each second of delay beyond both MAX_DELAY_S and the delay in the best pipeline."""
 TRANSFER_COST_S = 2.0
 """A running prompt changes its pipeline only to save more than this, beyond the copy of its rows."""
 
@@ -70,8 +70,8 @@ class PrefillScheduler:
                 prompt.pipeline = self._layout.adopt_pipeline(stream.requirements.model, placement.workers)
         return True
 
-    def get_backlogs(self, now: float) -> dict[Region, Backlog]:
-        """Return those of the regions that have a pipeline."""
+    def get_backlogs(self, now: float) -> dict[Hashable, Backlog]:
+        """Return those that have a pipeline, by the result of find_region."""
         regions = dict.fromkeys(pipeline.region for pipeline in self._queues)
         return {region: self._get_backlog(region, now) for region in regions}
 

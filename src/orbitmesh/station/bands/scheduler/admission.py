@@ -1,7 +1,7 @@
 """Decides which waiting streams get a lane, and how many new prompts each station may send."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from statistics import median_low
 
 import numpy as np
@@ -10,7 +10,6 @@ from orbitmesh.protocol.scheduler_messages import Placement, Placements, StreamR
 from orbitmesh.protocol.tiers import DEFAULT_TIER
 from orbitmesh.station.admission.preemption import StreamCounts
 from orbitmesh.station.admission.refusal_history import FirstTimeTable
-from orbitmesh.station.bands.prefill.boards import Region
 from orbitmesh.station.bands.prefill.scheduler import PrefillScheduler
 from orbitmesh.station.bands.scheduler.backlog import MAX_DELAY_S, Backlog
 from orbitmesh.station.bands.scheduler.cell import Cell
@@ -46,8 +45,8 @@ class SlotAdmission:
         self._backlogged_scopes: tuple[str, ...] | None = ()
         self._waiting: list[ScheduledStream] = []
         """The streams without a lane, in the order of their arrival."""
-        self._backlogs: dict[Region, Backlog] = {}
-        """Those of the last offer, with the prompts that have got a lane since."""
+        self._backlogs: dict[Hashable, Backlog] = {}
+        """By region, those of the last offer, with the prompts that have got a lane since."""
         self._slowdown = 1.0
 
     def record_lateness(self, station: int, lateness_s: float) -> None:
@@ -97,7 +96,7 @@ class SlotAdmission:
         self._resuming_scopes, self._full_stations = {item.scope for item in resumes}, full_stations
         self._is_full = any(map(self._reaches_cell, full_stations))
 
-    def update_offer(self, streams: list[ScheduledStream], backlogs: dict[Region, Backlog]) -> None:
+    def update_offer(self, streams: list[ScheduledStream], backlogs: dict[Hashable, Backlog]) -> None:
         """streams have lanes, and backlogs have their prompts. Any region with room makes an offer."""
         self._slowdown = get_host_slowdown([self._lateness_by_station[item.station] for item in streams])
         self._backlogs = backlogs
