@@ -1,5 +1,7 @@
 """A stream that has lost holders takes the quickest way back, and keeps what its recovery has achieved."""
 
+import pytest
+
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.station.bands.scheduler import recovery_limit, replica_placer
 from tests.faults.test_replicas import REPLICAS, list_holders, list_replica, wait_for_replica
@@ -8,13 +10,16 @@ from tests.support.mesh_client import create_token_ids, open_stream, record_mess
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 
-def test_stream_with_a_long_context_fails_over_when_its_pair_cannot_slide(tiny_model):
+@pytest.mark.parametrize("is_delegated", [False, True])
+def test_stream_with_a_long_context_fails_over_when_its_pair_cannot_slide(tiny_model, is_delegated):
     settings = ("service.mirror_count=0", "links.rate_mbit_s=100", "service.context_limit=2048")
     cluster = start_mesh(tiny_model, None, *REPLICAS, *settings)
-    stream = open_stream(cluster, create_token_ids(900), 150)
+    stream = open_stream(cluster, create_token_ids(900), 110)
     generation = wait_for_replica(cluster, 60)
     replica = list_replica(generation)
     cluster.inject("kill", generation.routes.groups[0][:1])
+    if is_delegated:
+        cluster.inject("cut", [stream.station])
     cluster.run_for(0.3)
     token_count = len(stream.tokens)
     stream.wait_for_tokens(token_count + 1, 5)

@@ -17,6 +17,7 @@ from orbitmesh.protocol.run_messages import (
     TokenReport,
 )
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
+from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.protocol.timeouts import DETOUR_TIMEOUT_S, MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
@@ -392,6 +393,11 @@ class BandGeneration(GenerationBase):
             self._fail_over(replica)
         self._enter_phase(Phase.PREFILLING if self._replicas.count_missing_rows() else Phase.COPYING)
 
+    @property
+    def _was_running(self) -> bool:
+        """A suspended stream needs a slot, so it may not decode on its replica only to save a copy."""
+        return self._has_decoded or self._earlier_run is not None or self.admission is Admission.COMPLETE
+
     def _fail_over_to_intact_replica(self) -> None:
         replica = self._replicas.remote.get_complete_lane()
         if replica and self._is_intact(replica) and self._replicas.switch_to_replica():
@@ -432,7 +438,7 @@ class BandGeneration(GenerationBase):
             and self._replicas.drop_unobtainable_rows(placement)
         ):
             self._restart_prefill()
-        if self.phase is Phase.COPYING and self._has_decoded and self._replicas.awaits_long_copy(placement):
+        if self.phase is Phase.COPYING and self._was_running and self._replicas.awaits_long_copy(placement):
             self._fail_over_to_intact_replica()
         placement = self._placement or placement  # A failover replaces it.
         self._cancel_misplaced_pass(placement.lane)
