@@ -58,6 +58,7 @@ No stream had an error. No large fleet was measured.
 
 ## Costs
 
+- With the embedded store, 64 MiB took 7.3 s to upload and 4.0 s to download (real processes, one run). [The first version](batch-api.md) took 5.3 s and 3.6 s on another day, and the two were not run alternately.
 - An external etcd with its default quota holds 512 MiB of files. Once uploads, deleted ones included, have filled half of it, further ones get a 429 until the next compaction, whichever key sent them.
 - The cluster accepts at most one new file or batch per round trip to the store, or about 18 per second (calculated).
 - A batch of 50,000 lines counts 49 MiB until its lines have results.

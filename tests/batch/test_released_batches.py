@@ -40,6 +40,6 @@ def test_files_and_batches_of_7519c25f_open_and_continue(stations, client):
     batch = wait_for_end(client, data["batches"][0]["id"])
     assert (batch.error_file_id, list_custom_ids(client, batch)) == (None, list(range(40)))
     assert count_saved_tokens(stations) == 20 * (40 + 3)
-    for file in client.files.list():
+    for file in client.files.list(limit=1):
         client.files.delete(file.id)
     wait_until(lambda: not read_keys(stations, CONTENT_PREFIX))

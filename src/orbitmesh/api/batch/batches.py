@@ -91,6 +91,20 @@ class BatchStore:
                     break
         return batches
 
+    async def find_publication_time(self, scope: str, file_id: str) -> int | None:
+        """Return the created_at of a result file whose id has no suffix, also after its deletion.
+
+        7519c25f published those. The id has the same time as that of the file's batch.
+        """
+        first_id = "batch_" + file_id.removeprefix("file-")[:16]
+        async with aclosing(self._store.iterate_records(BatchRecord, scope, first_id)) as records:
+            batch = await anext(records, None)
+        return (
+            batch.finished_at
+            if batch and file_id in (each.public_id for each in batch.result_files)
+            else None
+        )
+
     async def stop_batch(self, scope: str, batch_id: str, reason: StopReason) -> BatchRecord:
         """Revoke the lease, unless the batch has stopped. Its next run gives the other lines errors.
 

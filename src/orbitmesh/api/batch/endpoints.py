@@ -84,7 +84,10 @@ class BatchEndpoints:
     ) -> Response:
         scope = authenticate_request(request)
         files = [file for file in await self._files.list_files(scope) if purpose in ("", file.purpose)]
-        return await self._create_list_response(scope, iterate_file_page(files, order, after), limit)
+        created_at = await self._batches.find_publication_time(scope, after) if after else None
+        return await self._create_list_response(
+            scope, iterate_file_page(files, order, after, created_at), limit
+        )
 
     async def get_file(self, request: Request, file_id: str) -> Response:
         return JSONResponse(format_file(await self._files.get_file(authenticate_request(request), file_id)))

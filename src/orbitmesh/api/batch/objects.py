@@ -16,9 +16,12 @@ def format_list(objects: list[dict[str, Any]], limit: int) -> dict[str, Any]:
 
 
 def iterate_file_page(
-    files: list[FileRecord], order: Literal["asc", "desc"], after_id: str
+    files: list[FileRecord], order: Literal["asc", "desc"], after_id: str, after_created_at: int | None
 ) -> Iterator[dict[str, Any]]:
-    """Yield the files that follow after_id in the order of created_at, also if that file was deleted."""
+    """Yield the files that follow after_id in the order of created_at, also if that file was deleted.
+
+    after_created_at replaces the time in after_id.
+    """
     sort_keys = {
         file.public_id: (file.created_at, decode_file_time(file.public_id) or 0.0, file.public_id)
         for file in files
@@ -26,7 +29,7 @@ def iterate_file_page(
     if after_id and after_id not in sort_keys:
         if (wall_time := decode_file_time(after_id)) is None:
             raise ApiError("invalid_value", f"after is {after_id!r}; use the id of a listed file.", "after")
-        sort_keys[after_id] = (int(wall_time), wall_time, after_id)
+        sort_keys[after_id] = (after_created_at or int(wall_time), wall_time, after_id)
     ids = sorted(sort_keys, key=sort_keys.__getitem__, reverse=order == "desc")
     files_by_id = {file.public_id: file for file in files}
     for file_id in ids[ids.index(after_id) + 1 if after_id else 0 :]:
