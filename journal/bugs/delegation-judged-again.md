@@ -34,4 +34,5 @@ The first version of that renewed it only at the station that had lost its link,
 | --- | --- | --- | --- |
 | The tester of the fix | Of 28 admitted prompts at a station that lost its links, 10 ended with `generation_stalled`. 7519c25f finished all | They ranked as resumes, so the recovery limit gave workers to 16 | The limit counts only streams with a token. `test_delegated_prompts_do_not_wait_for_the_recovery_limit` |
 | The same | A preempted stream continued at a following station, beyond `max_streams`, in 7 of 16 attempts | The follower read the last token of the refused generation, and took it for an admission | A token counts only while its generator has a claim. `test_follower_of_a_preempted_generation_is_admitted_again` |
+| The same | A delegated request ended its key's `flex` stream although `max_streams` had room, in 16 of 20 requests | It counted at both stations | The delegate omits delegated streams from that count. `test_delegated_request_within_max_streams_ends_no_flex_stream` |
 | An existing test | Two stations without a link both passed on a key's last slot | The delegate no longer checked `max_streams` | It checks a new request against the running generations, without the delegated streams |

@@ -140,3 +140,14 @@ def test_delegated_prompts_do_not_wait_for_the_recovery_limit(tiny_model, monkey
     cut_station(cluster, 0)
     for stream in streams:
         stream.check_reply()
+
+
+@pytest.mark.parametrize("phase_s", [0.0, 0.25])
+def test_delegated_request_within_max_streams_ends_no_flex_stream(tiny_model, phase_s):
+    cluster = start_cut_mesh(tiny_model, "ground.store_round_trip_ms=300")
+    limit_key(cluster, 2)
+    flex = open_stream(cluster, create_token_ids(20), 900, 1, scope="key", service_tier="flex")
+    flex.wait_for_tokens(3)
+    cluster.run_for(1 + phase_s)
+    open_stream(cluster, create_token_ids(5, 1), 20, scope="key").check_reply()
+    assert flex.end_time is None
