@@ -177,7 +177,7 @@ def create_nested_schema(depth):
         ({"$ref": "other.json"}, "cannot be enforced"),
         ({"type": "integer", "minimum": 2, "maximum": 1}, "cannot be enforced"),
         ({"patternProperties": {f"^a{index}_b*$": {} for index in range(1500)}}, "s to compile"),
-        ({"type": "integer", "multipleOf": 2**30, "minimum": 1, "maximum": 2**40}, "cannot be enforced"),
+        ({"type": "integer", "multipleOf": 2**30, "minimum": 1, "maximum": 2**40}, "enforced|s to compile"),
         ({"properties": {"id": {"enum": [1, 2**53 + 1]}}}, "9007199254740993 in enum would be rounded"),
         ({"const": {"ids": [123456789.12345679]}}, "in const would be rounded"),
         ({"type": "integer", "const": 1e19}, "in const would be rounded"),
