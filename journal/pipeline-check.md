@@ -59,7 +59,7 @@ Faults hit the pipelines and the scheduler for 30 s. In 36 seeds they also hit a
 ## Open findings
 
 1. **Stalls after wipes, simulated.** With 2 or 3 planes, streams are admitted and then time out while copying, long after the last fault. One seed did so for 55 s.
-   At 30 Mbit/s, another had unfinished streams after 200 s. Each connection got an explicit error. The likely cause is a lane with a member that still fetches its weights. The earlier prefill was not compared.
+   At 30 Mbit/s, another had unfinished streams after 200 s. Each connection got an explicit error. The likely cause is a lane with a member that still fetches its weights. The earlier prefill was not compared. It has since been [fixed](bugs/531-stalls-after-wipes.md).
 2. **A burst passes the limit on the wait, measured on c289407.** 14 simultaneous prompts of 1,500 tokens were all admitted, and the last waited 135 s. The limit on the predicted wait is 60 s.
    Another key's prompts of 20 tokens took 2.4 s (at most 12 s), and flex prompts at most 37 s. On a busy host, four admitted prompts got `generation_stalled` with no fault.
 3. **One lost prefix, measured on 9f30f2b on a busy host.** A repeated prompt of 700 tokens was computed again, with no warning in the log. It did not recur in two real runs and 20 seeds.

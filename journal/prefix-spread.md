@@ -62,7 +62,7 @@ It took 38.9 ms of CPU per token, and was host-limited with 12 ms.
 
 - **`prefix add` takes longer:** the workload started at 99 s instead of 32. The spread copies 25 million rows once. A first spread on a busy fleet was not measured.
 - **Memory.** The prefix takes 394 MB of each satellite's 2,000 from the other cached rows. Prefixes beyond a quarter, which is 1,907 rows on `lumara`, are not spread, and behave as in the middle column above.
-  So does a system prompt that is not public.
+  A system prompt that is not public is [spread by its use](bugs/unspread-prefix-overloads-bands.md).
 - **Attention.** A call for half of the heads takes 81 µs at 1,800 rows and 15 at 300, when the rows are not in the CPU's caches (measured on a busy host). That is about 6 of the extra 10 ms per token (calculated).
 - **Plans carry all token ids.** Opening a run takes 0.86 ms instead of 0.15 on a worker (measured), or about 1 ms per token (calculated). A plan could name the prefix by its last page instead.
 

@@ -1,4 +1,4 @@
-# Heavy traffic behind a prefix that is not spread overloads bands (open)
+# Heavy traffic behind a prefix that is not spread overloads bands (fixed within the memory share)
 
 **Found by** the author of [the spread](../prefix-spread.md), by inference: such a prefix takes the path on which `chat-public-prefix` collapsed.
 
@@ -9,6 +9,23 @@ It was later simulated on 11 planes with `strip`'s stations, 133 sessions of one
 By 60 s the satellites had copied 8.6 million rows for 1,844 tokens, which is 4,600 per token against 630 in `chat`. There were 28 refusals, 23 of them in the first 32 s.
 Before [the copies went around congested links](../kv-pages.md#congested-links-and-moving-lanes), it was 8.1 million rows for 1,694 tokens. The simulator has no host limit, and real processes were not run.
 
-**Next.** Spread any prefix that many streams use, for as long as they do.
+At full size, 400 sessions of one key had 85 refusals and an ITL of 713 ms at p99 (real processes, 7519c25f, one run).
 
-**Test.** `test_streams_of_a_private_prefix_in_constant_use_copy_only_their_own_rows` is an expected failure. It shows the copies, and the overload needs a full-size run.
+**Fix.** A new stream starts the spread of its prefix if one conversation per band, and at least 4, have used it within 90 s, as the prefix index shows. It does so again after 45 s while that holds.
+The spread's length is its own, and its rows keep the key's scope and `cache_salt`. Each spread, public ones included, announces its block digests to all stations (`station/bands/kv/spread_table.py`).
+That one table gives a stream's `spread_count`, prevents a second spread, and keeps all prefixes within a quarter of the KV memory. Of a longer prefix, the part that fits is spread.
+
+| Not chosen | Why |
+| --- | --- |
+| Count uses at the scheduler, which has the streams' segments | It has no token ids, and sees one cell |
+| Spread once the streams have copied as many rows as a spread would | That is about 90 streams on `lumara` (calculated), so the spread would end after the ramp. Their routes are also longer |
+| Keep a released holder's pages longer | Each satellite's first copy still happens while a user waits |
+| A window of 45 s | The existing test's prompts, one every 14 s, never reached it. The thresholds were not tuned otherwise |
+
+**Cost.** One key can take that quarter of every satellite's cache from the other cached rows, and the first prefix in use keeps it. Public prefixes take precedence. A first spread on `lumara` copies 25 million rows beside the traffic.
+
+**Open.** The rows beyond the share, 1,900 on `lumara`, are still copied by each stream. So is the whole prefix until its spread has arrived, which takes about a minute there.
+A burst behind a prefix with one earlier use, as in [`shared-prompt`](shared-prompt-burst.md), therefore gains nothing. The full-size workload was not run with this fix.
+
+**Tests.** `test_streams_of_a_private_prefix_in_constant_use_copy_only_their_own_rows`, `test_private_prefix_is_spread_once_for_its_key_alone_and_only_while_in_use` and `test_prefixes_in_use_share_one_limit`
+in `tests/bands/test_prefix_spread.py`. `test_prefix_in_use_above_the_memory_share_is_not_copied_by_each_stream` is an expected failure.

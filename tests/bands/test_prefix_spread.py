@@ -1,10 +1,14 @@
-"""On bands, every satellite caches a long public prefix, so its streams copy only their own rows."""
+"""Every satellite caches a long prefix that is public or in use, so its streams copy only their own rows."""
 
 import pytest
 
 from orbitmesh.bench.public_prefix import add_simulated_prefix
+from orbitmesh.protocol.prefix_messages import SpreadState
 from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.runtime.common.public_prefixes import create_addition, create_removal
+from orbitmesh.station.bands.generation import backend
+from orbitmesh.station.bands.kv.spread_table import MIN_USE_COUNT
+from orbitmesh.station.prefix_index import BLOCK_TOKEN_COUNT
 from orbitmesh.station.public_prefixes import REFRESH_INTERVAL_S
 from tests.station.test_prefix_cache import list_caching_satellites
 from tests.station.test_public_prefixes import create_sized_prefix, read_values
@@ -58,9 +62,7 @@ def test_streams_of_a_spread_prefix_copy_only_their_own_rows(cluster, tiny_model
     assert {item.anchor for item in requirements if item.placement is None} == {-1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a public prefix is spread")
 def test_streams_of_a_private_prefix_in_constant_use_copy_only_their_own_rows(cluster):
-    """See journal/bugs/unspread-prefix-overloads-bands.md."""
     prompts = [(*create_token_ids(ROW_COUNT), *create_token_ids(8, index + 1)) for index in range(12)]
     for prompt in prompts[:6]:
         open_stream(cluster, prompt, 1).wait_for_end()
@@ -69,6 +71,52 @@ def test_streams_of_a_private_prefix_in_constant_use_copy_only_their_own_rows(cl
     for stream in [open_stream(cluster, prompt, 3, index % 3) for index, prompt in enumerate(prompts[6:])]:
         stream.wait_for_end()
     assert count_copied_rows(cluster) - copied_count < ROW_COUNT * cluster.context.model.shape.layer_count
+
+
+def use_prefix(cluster, token_ids, count, scope=""):
+    """Send count simultaneous prompts that begin with token_ids, and return each one's cached_count."""
+    prompts = [(*token_ids, *create_token_ids(8, f"{cluster.now}/{index}")) for index in range(count)]
+    streams = [open_stream(cluster, item, 2, index % 3, scope) for index, item in enumerate(prompts)]
+    for stream in streams:
+        stream.check_reply()
+    cluster.run_for(1)
+    return [stream.cached_count for stream in streams]
+
+
+def test_private_prefix_is_spread_once_for_its_key_alone_and_only_while_in_use(cluster, monkeypatch):
+    token_ids, states = create_token_ids(ROW_COUNT), record_messages(monkeypatch, SpreadState)
+    use_prefix(cluster, token_ids, MIN_USE_COUNT - 1, "a")
+    use_prefix(cluster, token_ids, 1, "a")
+    assert not states
+    use_prefix(cluster, token_ids, 3, "a")
+    cluster.run_for(10)
+    assert list_complete_satellites(cluster) == list_members(cluster)
+    assert sum(state.is_complete for state in states) == len(cluster.nodes.stations) - 1
+    reports = record_messages(monkeypatch, StationRequirements)
+    assert use_prefix(cluster, token_ids, 1, "b") == [0]
+    assert {item.spread_count for report in reports for item in report.streams if item.scope == "b"} == {0}
+    assert use_prefix(cluster, token_ids, 1, "a") == [ROW_COUNT]
+    assert ROW_COUNT in {item.spread_count for report in reports for item in report.streams}
+    cluster.run_for(75)
+    assert not list_caching_satellites(cluster) and not cluster.find_leaks()
+
+
+def test_prefixes_in_use_share_one_limit(tiny_model, monkeypatch):
+    monkeypatch.setattr(backend, "get_spread_limit", lambda *_: ROW_COUNT)
+    cluster, states = start_mesh(tiny_model, None, *BANDS), record_messages(monkeypatch, SpreadState)
+    for seed in range(2):
+        for count in (MIN_USE_COUNT, 1):
+            use_prefix(cluster, create_token_ids(ROW_COUNT + 32, seed), count)
+    assert len({digest for state in states for digest in state.digests}) * BLOCK_TOKEN_COUNT == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the rows within MEMORY_SHARE are spread")
+def test_prefix_in_use_above_the_memory_share_is_not_copied_by_each_stream(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS, "service.context_limit=512", "board.kv_memory_mb=30")
+    for count in (MIN_USE_COUNT, 1):
+        use_prefix(cluster, create_token_ids(ROW_COUNT), count)
+    cluster.run_for(10)
+    assert list_complete_satellites(cluster) == list_members(cluster)
 
 
 def test_refresh_copies_the_prefix_only_to_a_satellite_that_lacks_it(cluster, prefix):
@@ -93,7 +141,7 @@ def test_prefix_that_is_removed_during_its_spread_leaves_nothing(cluster, prefix
         stream_ids = (
             run.request.stream_id for key in satellites for run in cluster.get_node(key).held.runs.values()
         )
-        return any(stream_id.startswith("public/") for stream_id in stream_ids)
+        return any(stream_id.startswith("spread/") for stream_id in stream_ids)
 
     cluster.wait_until(is_spreading, 120)
     cluster.store.execute([create_removal(read_values(cluster), prefix.compute_id())])

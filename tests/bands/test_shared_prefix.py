@@ -1,6 +1,7 @@
 """Prompts with one long prefix compute it once, copy it as few times as possible, and go to its holders."""
 
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,9 +13,11 @@ from orbitmesh.protocol.kv_messages import (
     RowsReply,
     RowsRequest,
 )
-from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, StreamRequirements
+from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, StationRequirements, StreamRequirements
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
+from orbitmesh.satellite.kv.run_lease import SWEEP_INTERVAL_S
 from orbitmesh.station.bands.kv.lane_holders import LaneHolders
+from orbitmesh.station.bands.kv.replica_set import KvReplicaSet
 from orbitmesh.station.bands.prefill.running_prefills import MIN_SHARED_ROW_COUNT
 from orbitmesh.station.bands.scheduler import lane_allocator
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget, count_member_layers
@@ -169,6 +172,53 @@ def test_shorter_prefix_replaces_one_that_was_evicted(tiny_model, monkeypatch):
     stream = open_user(cluster, 0)
     stream.check_reply()
     assert stream.cached_count == 96
+
+
+def test_rows_outlast_their_expiry_while_they_are_being_copied(tiny_model, monkeypatch):
+    cluster, prefix = start_bands(tiny_model, "links.rate_mbit_s=10"), create_token_ids(896)
+    cached_id = cache_prefix(cluster, prefix).stream_id
+    monkeypatch.setattr(lane_allocator, "COPY_WAIT_COST_PER_S", -1000.0)  # The slot has none of the rows.
+    caches = [get_cache(cluster.get_node(satellite)) for satellite in cluster.nodes.satellites]
+    stream = open_user(cluster, 0, prefix)
+    for rows in filter(None, (cache.get_stream(cached_id) for cache in caches)):
+        rows.expiry_time = cluster.now + 2
+    cluster.run_for(3 + SWEEP_INTERVAL_S)
+    assert not stream.tokens and any(cache.get_stream(cached_id) for cache in caches)
+    stream.check_reply()
+    assert stream.cached_count == len(prefix)
+
+
+def get_first_prefill_count(cluster, monkeypatch) -> int:
+    """Return the positions for which the scheduler is asked to admit a new user of PREFIX."""
+    reports = record_messages(monkeypatch, StationRequirements)
+    open_user(cluster, 0).check_reply()
+    return next(item.prefill_count for report in reports for item in report.streams)
+
+
+@pytest.mark.parametrize("action", ["kill", "pause"])
+def test_prefix_whose_holders_were_lost_is_admitted_as_a_long_prompt(tiny_model, monkeypatch, action):
+    """A station cannot tell which of the two has happened, and uses the rows if they still exist."""
+    cluster = start_bands(tiny_model)
+    cache_prefix(cluster)
+    cluster.inject(action, list_caches(cluster), 8)
+    cluster.run_for(30)
+    assert get_first_prefill_count(cluster, monkeypatch) > len(PREFIX)
+    hit_count = cluster.sum_statuses("prefix_hit_tokens", cluster.nodes.stations)
+    assert hit_count == (len(PREFIX) if action == "pause" else 0)
+    assert get_first_prefill_count(cluster, monkeypatch) < len(PREFIX)
+
+
+def test_prefix_on_a_band_of_another_model_is_no_source(tiny_model, monkeypatch):
+    cluster = start_bands(tiny_model)
+    stream = cache_prefix(cluster)
+    generator = cluster.get_node(cluster.nodes.stations[0])._generator
+    band = generator._prefixes.find_prefix(stream.request, PREFIX, bool).location.lane
+    owner = Mock(stream_id="new", request=stream.request, token_ids=list(PREFIX), spread_count=0)
+    owner.prompt_logprobs.limit_row_count = lambda count: count
+    assert KvReplicaSet(generator._backend._services, owner).source
+    lanes = generator._directory.lanes
+    monkeypatch.setitem(lanes, band, replace(lanes[band], model="other"))
+    assert KvReplicaSet(generator._backend._services, owner).source is None
 
 
 def create_requirements(key: int, segment_digests: tuple[int, ...]) -> StreamRequirements:

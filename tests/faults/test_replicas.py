@@ -212,6 +212,22 @@ def test_replica_yields_its_memory_only_to_other_kinds_of_runs(tiny_model, monke
     stream.check_reply()
 
 
+def test_replica_outlasts_a_request_that_would_not_fit_without_it(tiny_model, monkeypatch):
+    requests = record_messages(monkeypatch, HoldRows)
+    cluster, stream, generation = start_stream(
+        tiny_model, "board.kv_memory_mb=14", "service.context_limit=256"
+    )
+    satellite = list_replica(generation)[0]
+    request = next(item for item in requests if item.is_replica and 0 in item.layers)
+    request = structs.replace(request, run_id=1, stream_id="other", source=None, is_replica=False)
+    request.row_capacity = 2 * request.row_capacity
+    held = cluster.get_node(satellite).held
+    runs = dict(held.runs)
+    assert held._open_run(stream.station, request).is_memory_full
+    assert runs and held.runs == runs
+    stream.check_reply()
+
+
 @pytest.mark.parametrize("host_count", [1, 2])
 def test_replicas_avoid_the_lanes_region_columns_and_host(tiny_model, host_count):
     overrides = (

@@ -24,6 +24,8 @@ class LinkReport(LazyMessage):
     silent_neighbors: tuple[int, ...]
     starvation: Starvation | None = None
     """That of the satellite's host."""
+    lacks_weights: bool = False
+    """Whether it is still fetching its blocks, and so rejects every run."""
 
 
 class LinkReportAcknowledgement(LazyMessage):

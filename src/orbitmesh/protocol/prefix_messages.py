@@ -58,6 +58,14 @@ class CachedPrefixes(Message):
     """Stopped streams whose rows this one includes."""
 
 
+class SpreadState(Message):
+    """Tells other stations that a prefix is being copied to every satellite, or that this has finished."""
+
+    digests: tuple[int, ...]
+    """One for each block of the prefix."""
+    is_complete: bool
+
+
 class ExpireRows(LazyMessage):
     """Tells a holder that another stream includes this one's rows, so that they need not stay cached."""
 
@@ -91,6 +99,7 @@ PrefixMessage = (
     | PrefillQuery
     | PrefillState
     | CachedPrefixes
+    | SpreadState
     | ExpireRows
     | PrefixPageRequest
     | PrefixPage

@@ -81,8 +81,6 @@ class Generator:
             self._is_window_full,
             self._get_load,
         )
-        self.count_spread_rows: Callable[[StreamRequest], int] = lambda _request: 0
-        """Returns a generation's spread_count."""
         self._running: list[GenerationBase] = []
         self._stopped_statuses: deque[dict[str, Any]] = deque(maxlen=MAX_LISTED_STOPPED_COUNT)
         self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
@@ -154,7 +152,7 @@ class Generator:
         prompt_length = len(request.prompt_token_ids)
         recorder = TimelineRecorder(self._environment, stream_id, prompt_length, self.changed_recorders)
         generation = generation_type(stream_id, request, generated_token_ids, listener, recorder)
-        generation.admission, generation.spread_count = admission, self.count_spread_rows(request)
+        generation.admission = admission
         self._environment.call_at(self._environment.now, self._admission.submit_generation, generation)
         return generation
 

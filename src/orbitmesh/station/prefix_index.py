@@ -5,8 +5,10 @@ after it has checked their model, scope and token ids.
 """
 
 import hashlib
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -200,6 +202,16 @@ class PrefixIndex:
         """Return whether a running stream must call announce_prefixes again, before its entry expires."""
         entry = self._entries.get(stream_id)
         return entry is not None and entry.expiry_time < self._environment.now + self._lifetime_s / 2
+
+    def get_announcement_time(self, stream_id: str) -> float:
+        """Return when the stream last called announce_prefixes, or -inf."""
+        entry = self._entries.get(stream_id)
+        return entry.expiry_time - self._lifetime_s if entry else -math.inf
+
+    def has_recent_streams(self, digest: int, count: int, start_time: float) -> bool:
+        """Return whether count streams have announced digest since start_time. A conversation counts once."""
+        stream_id = next(islice(self._digests.iterate_streams(digest), count - 1, None), None)
+        return stream_id is not None and self.get_announcement_time(stream_id) > start_time
 
     def count_shared_rows(self, stream_id: str, request: StreamRequest) -> int:
         """Return the length of the prompt's longest prefix that a stream other than stream_id has cached.

@@ -94,7 +94,6 @@ class PublicPrefixes:
         """By prefix id, why this station's last refresh has failed."""
         self._version: bytes | None = None
         self._is_reading = False
-        generator.count_spread_rows = self._count_spread_rows
         network.subscribe(PrefixRefresh, self._record_refresh)
         if context.scenario.service.prefix_cache_s >= MIN_PREFIX_CACHE_S:
             environment.call_at(environment.now, self._run_tick)
@@ -117,16 +116,6 @@ class PublicPrefixes:
             state: PrefixState = "cached" if is_cached else "pending" if len(token_ids) else "failed"
             states[prefix_id] = state, self._errors.get(prefix_id)
         return states
-
-    def _count_spread_rows(self, request: StreamRequest) -> int:
-        if not request.public_row_count:
-            return 0
-        prompt, count = np.array(request.prompt_token_ids[: request.public_row_count], np.int32), 0
-        for prefix_id in self._list_spread_ids():
-            refresh = self._refreshes.get((prefix_id, request.model))
-            if refresh and refresh.cached_time > -math.inf:
-                count = max(count, count_common_tokens(prompt, self._token_ids[prefix_id]))
-        return count - count % BLOCK_TOKEN_COUNT
 
     def _list_spread_ids(self) -> list[str]:
         """Return the longest prefixes that fit together. One below a typical context is cheap to copy."""

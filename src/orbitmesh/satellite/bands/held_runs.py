@@ -118,16 +118,17 @@ class HeldRuns:
     def _reserve_tokens(self, run: HeldRun, position: int, token_ids: Sequence[int]) -> StreamError | None:
         while True:
             error = self._cache.record_tokens(run.stream, position, token_ids)
-            if error is not MEMORY_FULL or not self._evict_replica(run.request):
+            if error is not MEMORY_FULL or not self._evict_replica(run.request, position + len(token_ids)):
                 return error
 
-    def _evict_replica(self, request: HoldRows) -> bool:
-        """Close the oldest replica's run unless request is one too, and return whether there was one."""
-        for run in self.runs.values():
-            if run.request.is_replica and not request.is_replica:
-                self._close_run(run, is_handover=True)
-                return True
-        return False
+    def _evict_replica(self, request: HoldRows, end_position: int) -> bool:
+        """Close the oldest replica's run and return True, if request is none and fits without replicas."""
+        replicas = [run for run in self.runs.values() if run.request.is_replica and not request.is_replica]
+        streams = [run.stream for run in replicas]
+        if not (replicas and self._cache.can_fit_after_release(request, end_position, streams)):
+            return False
+        self._close_run(replicas[0], is_handover=True)
+        return True
 
     def _handle_chain(self, _sender: int, chain: WorkerChain) -> None:
         """Each leg can duplicate a chain, so forwarded duplicates would grow exponentially along it."""
@@ -175,7 +176,7 @@ class HeldRuns:
         ):
             return RunRejected(request.run_id, 0)
         stream = self._cache.acquire_stream(request, request.layers)
-        while stream is None and self._evict_replica(request):
+        while stream is None and self._evict_replica(request, 0):
             stream = self._cache.acquire_stream(request, request.layers)
         if stream is None:
             return RunRejected(request.run_id, 0, is_memory_full=True)

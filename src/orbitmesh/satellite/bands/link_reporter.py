@@ -1,4 +1,4 @@
-"""Tells the scheduler and the neighbors of failed links, and the scheduler of silences and starvation."""
+"""Tells the scheduler and the neighbors of failed links, and the scheduler of why not to use satellites."""
 
 import math
 from functools import partial
@@ -33,7 +33,7 @@ class LinkReporter:
     """Both ends report a failed link, because one of them may be cut off.
 
     A report goes to one station after another until one acknowledges it, and is repeated while it names a
-    neighbor, or the satellite is starved.
+    neighbor, or the satellite is starved or lacks weights.
     """
 
     def __init__(
@@ -44,7 +44,12 @@ class LinkReporter:
         self._context = context
         self._network = network
         self._neighbors = context.contact_plan.get_neighbors(environment.node_id)
-        self._reported: tuple[tuple[int, ...], tuple[int, ...], Starvation | None] = ((), (), None)
+        self._reported: tuple[tuple[int, ...], tuple[int, ...], Starvation | None, bool] = (
+            (),
+            (),
+            None,
+            False,
+        )
         self._report_time = -math.inf
         self._timeout_s = ACKNOWLEDGEMENT_TIMEOUT_S
         self._timeout_times: dict[int, float] = {}
@@ -58,6 +63,7 @@ class LinkReporter:
     def _start_reports(self) -> None:
         self._network.subscribe_link_changes(self._handle_link_change)
         self._environment.handle_starvation_change = partial(self._report_links, False)
+        self._inventory.readiness_handlers.append(partial(self._report_links, False))
         self._follow_schedule()
 
     def _follow_schedule(self) -> None:
@@ -83,7 +89,7 @@ class LinkReporter:
             if not network.is_link_usable(neighbor) and plan.is_scheduled(node_id, neighbor, now)
         )
         silent = tuple(filter(network.is_neighbor_silent, neighbors))
-        state = (failed, silent, self._environment.starvation)
+        state = (failed, silent, self._environment.starvation, self._inventory.lacks_weights)
         if state == self._reported and not is_repeat:
             return
         if failed != self._reported[0]:

@@ -154,22 +154,14 @@ class KvCache:
 
         The new layers take the rows of request.source that are here, before anything is evicted.
         """
-        stream, capacity = self.streams.get(request.stream_id), request.row_capacity
-        if stream is None:
-            public_root = hashlib.sha256((request.model or self._context.model_digest).encode()).digest()
-            root = hashlib.sha256(public_root + request.scope.encode()).digest()
-            stream = StreamRows(root, capacity, public_root, request.public_row_count)
-        stream.record_tokens(0, request.token_ids)  # The caller's record_tokens reports a conflict.
+        stream, capacity = self._prepare_stream(request), request.row_capacity
         new_layers = [layer for layer in layers if layer not in stream.layers]
         row_count = max(count_reserved_rows(len(request.token_ids), capacity), stream.reserved_count)
         if not self._can_pin(stream, [*stream.layers, *new_layers], row_count):
             return None
         for layer in new_layers:
             stream.layers[layer] = LayerRows(self._context.kernels.allocate_rows(capacity))
-        if not stream.run_count:
-            for rows in stream.layers.values():
-                self.pool.pin_pages(rows.pages)
-        stream.run_count += 1
+        self._add_run(stream)
         stream.reserved_count = row_count
         self.streams[request.stream_id] = stream
         self._update_pages(stream)
@@ -177,6 +169,22 @@ class KvCache:
             self.share_rows(stream, request.source, new_layers)
         self._evict_streams()
         return stream
+
+    def can_fit_after_release(self, request: HoldRows, end_position: int, others: list[StreamRows]) -> bool:
+        """Return whether request's rows would fit up to end_position, with one run less of each of others."""
+        stream = self._prepare_stream(request)
+        layers = [*stream.layers, *(layer for layer in request.layers if layer not in stream.layers)]
+        row_count = max(
+            count_reserved_rows(len(request.token_ids), stream.capacity),
+            min(end_position + GROWTH_ROW_COUNT, stream.capacity),
+            stream.reserved_count,
+        )
+        for other in others:
+            self._remove_run(other)
+        can_pin = self._can_pin(stream, layers, row_count)
+        for other in others:
+            self._add_run(other)
+        return can_pin
 
     def share_rows(self, stream: StreamRows, source: RowSource, layers: Sequence[int]) -> None:
         """Give stream the rows of source that are here: any stream's pages, and a copy of the rest."""
@@ -217,10 +225,9 @@ class KvCache:
             stream.reserved_count = min(stream.end_position, stream.reserved_count)
             self._update_pages(stream)
             for rows in stream.layers.values():
-                self.pool.unpin_pages(rows.pages)
                 # No more rows can arrive, and a blocked visit would keep the stream in a reference cycle.
                 rows.clear_waiters()
-        stream.run_count -= 1
+        self._remove_run(stream)
         stream.expiry_time = max(stream.expiry_time, expiry_time)
 
     def expire_streams(self, now: float) -> None:
@@ -234,6 +241,28 @@ class KvCache:
             "kv_bytes": pinned_count * row_bytes,
             "kv_cache_bytes": (self._count_used_rows() - pinned_count) * row_bytes,
         }
+
+    def _prepare_stream(self, request: OpenRun | HoldRows) -> StreamRows:
+        """Return request's stream with its token ids. A new one is not in streams."""
+        stream = self.streams.get(request.stream_id)
+        if stream is None:
+            public_root = hashlib.sha256((request.model or self._context.model_digest).encode()).digest()
+            root = hashlib.sha256(public_root + request.scope.encode()).digest()
+            stream = StreamRows(root, request.row_capacity, public_root, request.public_row_count)
+        stream.record_tokens(0, request.token_ids)  # The caller's record_tokens reports a conflict.
+        return stream
+
+    def _add_run(self, stream: StreamRows) -> None:
+        if not stream.run_count:
+            for rows in stream.layers.values():
+                self.pool.pin_pages(rows.pages)
+        stream.run_count += 1
+
+    def _remove_run(self, stream: StreamRows) -> None:
+        stream.run_count -= 1
+        if not stream.run_count:
+            for rows in stream.layers.values():
+                self.pool.unpin_pages(rows.pages)
 
     def _count_pinned_rows(self) -> int:
         private_count = sum(

@@ -29,6 +29,7 @@ from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv.kv_cache import KvCache, StreamRows, get_backup_id
 from orbitmesh.satellite.kv.layer_rows import PAGE_ROW_COUNT
 from orbitmesh.satellite.kv.prefix_readers import PrefixReaders
+from orbitmesh.satellite.kv.run_lease import HANDOVER_CACHE_S
 from orbitmesh.satellite.message_checks import MessageChecks
 
 CHUNK_BYTES: Final = 304 * 1024
@@ -95,6 +96,8 @@ class RowTransfers:
         self._early_requests: list[tuple[int, RowsRequest]] = []
         """They have overtaken their prefill's plan."""
         self._cache = cache
+        self._read_cache_s: float = min(HANDOVER_CACHE_S, context.scenario.service.prefix_cache_s)
+        """Rows stay this long after each read, so that they outlast a copy of any duration."""
         self._readers = PrefixReaders(environment, network)
         self.checks = MessageChecks(context)
         network.subscribe(RowsRequest, self._handle_request)
@@ -250,6 +253,7 @@ class RowTransfers:
     def _send_rows(self, requester: int, stream_id: str, part: RowRange, is_multipath: bool) -> None:
         stream = self._cache.get_stream(stream_id)
         assert stream is not None
+        stream.expiry_time = max(stream.expiry_time, self.environment.now + self._read_cache_s)
         layer = stream.layers[part.layer]
         end_row = max(min(part.end_row, layer.row_count), part.first_row)
         row_count, is_pending = end_row - part.first_row, part.digest_row_count < part.end_row

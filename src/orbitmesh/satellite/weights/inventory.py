@@ -58,6 +58,10 @@ class Inventory:
         self._plan_miss_count = 0
         self.switch_handlers: list[Callable[[], None]] = []
         """Called after each change of model or catalog."""
+        self.lacks_weights = False
+        """Whether it has plans, and lacks blocks of each."""
+        self.readiness_handlers: list[Callable[[], None]] = []
+        """Called after each change of lacks_weights."""
         network.subscribe(AssignmentUpdate, self._handle_update)
         network.subscribe(ReadinessQuery, self._relay_query)
         network.subscribe(ReadinessRequest, self._report_readiness)
@@ -195,6 +199,10 @@ class Inventory:
             self._missing_bytes[digest] = sum(map(self._context.costs.get_block_bytes, missing))
             all_missing.update(dict.fromkeys(missing if is_held_model else ()))
         self._fetcher.set_missing_blocks(list(all_missing))
+        if self.lacks_weights != (bool(self._plans) and not self.get_ready_plans()):
+            self.lacks_weights = not self.lacks_weights
+            for handler in self.readiness_handlers:
+                handler()
         if self._fetcher.get_unlocated_blocks():
             self._reporter.request_update()
 

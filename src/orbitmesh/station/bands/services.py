@@ -22,3 +22,5 @@ class BandServices(StationServices):
     restarts: RestartLimit = field(default_factory=RestartLimit)
     lost_satellites: set[int] = field(default_factory=set)
     """As the schedulers last reported them."""
+    return_times: dict[int, float] = field(default_factory=dict)
+    """By satellite, when it last left lost_satellites. It has no earlier rows if it has restarted."""

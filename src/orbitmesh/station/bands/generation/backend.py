@@ -16,6 +16,7 @@ from orbitmesh.station.bands.generation.cell_chooser import CellChooser
 from orbitmesh.station.bands.generation.cell_client import CellClient
 from orbitmesh.station.bands.generation.generation import BandGeneration
 from orbitmesh.station.bands.kv.prefix_spread import PrefixSpread, get_spread_limit
+from orbitmesh.station.bands.kv.spread_table import SpreadTable
 from orbitmesh.station.bands.prefill.running_prefills import RunningPrefills
 from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler.cell_hosts import CellHosts, describe_schedulers
@@ -58,6 +59,7 @@ class BandBackend:
             report_change=self._report_change,
             token_time_s=token_time_s,
         )
+        self._spreads = SpreadTable(self._services, self.max_spread_count)
         self._clients = [CellClient(environment, cell) for cell in range(len(self._hosts))]
         self._chooser = CellChooser(
             services, self._cell_map, self._clients, self._services.lost_satellites, cell_hosts.stream_counts
@@ -74,15 +76,13 @@ class BandBackend:
         network.subscribe(CompleteListRequest, self._handle_list_request)
 
     def spread_prefix(self, request: StreamRequest, handle_end: Callable[[], None]) -> PrefixSpread | None:
-        match = self._services.prefixes.find_prefix(request, request.prompt_token_ids, bool)
-        if match is None or match.row_count < request.public_row_count:
-            return None
-        return PrefixSpread(self._services, request, match.location, handle_end)
+        return self._spreads.start_spread(request, handle_end)
 
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, BandGeneration)
         if not (generation.is_resume or self._may_request_slot(generation)):
             return False
+        generation.spread_count = self._spreads.record_use(generation.request)
         generation.start(self._services)
         self._generations[generation.key] = generation
         anchor = -1 if generation.is_stopped else generation.anchor
@@ -93,6 +93,7 @@ class BandBackend:
 
     def run_tick(self, is_congested: bool) -> None:
         """Report each change in what a waiting generation may preempt. The schedulers do the other work."""
+        self._spreads.run_tick()
         for key, tier in self._preemptible_tiers.items():
             if self._get_preemptible_tier(self._generations[key]) != tier:
                 self._generations[key].report_change()
@@ -170,6 +171,8 @@ class BandBackend:
         has_new_silence = not message.silent_satellites <= client.offer.silent_satellites
         client.record_offer(message)
         if message.lost_satellites != previous_losses:
+            returned = previous_losses - message.lost_satellites
+            self._services.return_times.update(dict.fromkeys(returned, self._environment.now))
             lost.clear()
             lost.update(*(item.offer.lost_satellites for item in self._clients))
         for key, tier in message.preemptor_tiers.items():

@@ -1,10 +1,11 @@
-"""Copies a public prefix's rows to every satellite, so that no stream copies them over a long route."""
+"""Copies a prefix's rows to every satellite, so that no stream copies them over a long route."""
 
 import hashlib
 from collections.abc import Callable, Iterator
 from itertools import zip_longest
 
 import msgspec
+from msgspec.structs import replace
 
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
@@ -18,7 +19,7 @@ from orbitmesh.station.bands.services import BandServices
 
 CHECK_INTERVAL_S = 0.1
 MEMORY_SHARE = 0.25
-"""The share of every satellite's KV memory that public prefixes may take from the other cached rows."""
+"""The share of every satellite's KV memory that spread prefixes may take from the other cached rows."""
 DETOUR_FACTOR = 2
 """A round takes this many times a ring's copy, because a detour around a failed link shares another one."""
 
@@ -49,11 +50,17 @@ class PrefixSpread:
         location: StreamLocation,
         handle_end: Callable[[], None],
     ) -> None:
-        """location has the first request.public_row_count rows of request's prompt."""
-        digest = hashlib.blake2b(msgspec.msgpack.encode((request.model, request.prompt_token_ids)))
-        self.stream_id = f"public/{digest.hexdigest()[:32]}"
+        """location has the rows of all but the last token of request's prompt. They keep request's scope."""
+        self._row_count = len(request.prompt_token_ids) - 1
+        identity = (request.model, request.cache_scope, request.public_row_count)
+        digest = hashlib.blake2b(msgspec.msgpack.encode((identity, request.prompt_token_ids[:-1])))
+        self.stream_id = f"spread/{digest.hexdigest()[:32]}"
         """The same in every refresh, so that a satellite keeps one entry."""
-        self.request = request
+        self.request = replace(request, prompt_token_ids=request.prompt_token_ids[:-1], max_tokens=2)
+        """Without the last token, which differs between the prompts that renew one prefix."""
+        self.is_stopped = False
+        self.is_complete = False
+        """Whether it has visited every band."""
         self._services = services
         self._handle_end = handle_end
         self._complete: set[int] = set()
@@ -65,6 +72,7 @@ class PrefixSpread:
         return None
 
     def stop(self) -> None:
+        self.is_stopped = True
         self._timer.cancel()
         self._close_run()
 
@@ -98,9 +106,7 @@ class PrefixSpread:
         requests: Requests = {}
         for stage, holders in zip(plans[origin].stages, location.holders, strict=True):
             layers = tuple(plans[origin].get_attention_layers(stage))
-            rows = RowSource(
-                location.stream_id, self.request.public_row_count, dict.fromkeys(layers, holders)
-            )
+            rows = RowSource(location.stream_id, self._row_count, dict.fromkeys(layers, holders))
             requests |= dict.fromkeys(holders, (layers, rows))
         yield requests
         rings = self._list_ring_holders(origin)
@@ -113,6 +119,7 @@ class PrefixSpread:
         directions = [self._iterate_bands(origin, part) for part in (bands[:middle], bands[middle:][::-1])]
         for first, second in zip_longest(*directions):
             yield (first or {}) | (second or {})
+        self.is_complete = True
 
     def _iterate_bands(self, origin: int, bands: list[int]) -> Iterator[Requests]:
         """Each ring copies from the same ring of the latest band in which a satellite has the rows."""
@@ -146,6 +153,6 @@ class PrefixSpread:
                     if column not in holders or contact_plan.is_scheduled(key, neighbor, now):
                         keys.insert(0, neighbor)
                 sources = dict.fromkeys(layers, tuple(dict.fromkeys(keys)))
-                rows = RowSource(self.stream_id, self.request.public_row_count, sources, may_wait=True)
+                rows = RowSource(self.stream_id, self._row_count, sources, may_wait=True)
                 requests[key] = (layers, rows)
         return requests

@@ -33,7 +33,7 @@ REPLICA_TIMEOUT_S = PREFILL_STALL_S - RETRY_INTERVAL_S / 2
 
 
 class KvReplicaSet:
-    """Until open_run, only the attributes, source, count_missing_rows and list_satellites may be used."""
+    """Until open_run, only the attributes, source, the counts of rows and list_satellites may be used."""
 
     def __init__(self, services: BandServices, owner: RunOwner) -> None:
         """Start with the stream's cached rows, or else with the longest cached prefix."""
@@ -65,6 +65,8 @@ class KvReplicaSet:
         is_own = match and match.location.stream_id == owner.stream_id
         self.earlier_location = match.location if match and is_own else None
         """That of the stream's previous generation."""
+        self._unverified_source: RowSource | None = None
+        """Another stream's rows, on satellites that may have restarted since."""
         self._offer_match(match)
         if source := services.prefixes.find_prefill(owner.stream_id):
             if not self.count_missing_rows():
@@ -88,6 +90,10 @@ class KvReplicaSet:
     def count_missing_rows(self) -> int:
         """Return the rows that source lacks. A decoding stream has no source."""
         return self.row_count - (self._source.row_count if self._source else 0)
+
+    def count_unverified_rows(self) -> int:
+        """Return the rows of source that may need a prefill too. Admission must expect that work."""
+        return self._source.row_count if self._source and self._source is self._unverified_source else 0
 
     def list_satellites(self) -> list[int]:
         sources = self._source.holders.values() if self._source else ()
@@ -375,7 +381,17 @@ class KvReplicaSet:
         if match and (location := RowLocation.from_match(match, self._services.directory.lanes)):
             source = location.get_source(range(self._services.context.model.shape.layer_count), 0)
             source.is_shared = match.is_shared
-            self.offer_source(source)
+            if self.offer_source(source) and self._may_have_restarted(match.location):
+                self._unverified_source = self._source
+
+    def _may_have_restarted(self, location: StreamLocation) -> bool:
+        """Return whether a ring of another stream's holders has been lost since it announced them."""
+        services, time = self._services, self._services.prefixes.get_announcement_time(location.stream_id)
+        rings = [
+            tuple(key for key in ring if services.return_times.get(key, -math.inf) <= time)
+            for ring in location.holders
+        ]
+        return location.stream_id != self._owner.stream_id and self._has_lost_ring(rings)
 
     def _awaits_replica(self) -> bool:
         if self._source is None or self._services.environment.now > self._replica_deadline:

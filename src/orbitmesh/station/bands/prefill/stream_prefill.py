@@ -41,8 +41,10 @@ class StreamPrefill:
         return self._wait.taken_count
 
     def count_own_positions(self) -> int:
-        """Return the missing rows, without those that another prompt is computing."""
-        return self._replicas.count_missing_rows() - self._wait.count_awaited_rows()
+        """Return the rows that are missing or may be, without those that another prompt is computing."""
+        if awaited_count := self._wait.count_awaited_rows():
+            return self._replicas.count_missing_rows() - awaited_count
+        return self._replicas.count_missing_rows() + self._replicas.count_unverified_rows()
 
     def list_satellites(self) -> list[int]:
         return self._job.list_workers() if self._job else []

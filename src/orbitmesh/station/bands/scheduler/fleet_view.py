@@ -107,13 +107,14 @@ class FleetView:
         self._apply_failures()
 
     def is_repeat(self, report: LinkReport) -> bool:
-        """Return whether report names the same neighbors as the satellite's previous one."""
+        """Return whether report names the same neighbors and readiness as the satellite's previous one."""
         if report.satellite not in self._reports:
             return False
         previous = self._reports[report.satellite][1]
-        return (report.failed_neighbors, report.silent_neighbors) == (
+        return (report.failed_neighbors, report.silent_neighbors, report.lacks_weights) == (
             previous.failed_neighbors,
             previous.silent_neighbors,
+            previous.lacks_weights,
         )
 
     def record_report(self, report: LinkReport, now: float) -> set[int]:
@@ -305,6 +306,7 @@ class FleetView:
         is_cut_off = self._find_cut_off_satellites()
         self._is_usable = self._is_owned.copy()
         avoided = lost.union(self._suspect_times, self._drained_nodes, np.flatnonzero(is_cut_off).tolist())
+        avoided = avoided.union(key for key, (_, report) in self._reports.items() if report.lacks_weights)
         self._is_usable[[key for key in avoided if key in self.coordinates]] = False
         if len(self._border) and is_cut_off.any():
             # A satellite with a route to the border is useless to the cell, but its rows can still be read.
