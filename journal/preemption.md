@@ -42,6 +42,6 @@ Victims near a killed, paused or isolated station are excused. Seeds 1, 2 and 3 
 ## Costs and limits
 
 - `LaneLoads` has one item per run instead of one per lane. Its CPU cost at full size was not measured.
-- A search tries at most 64 candidates and their neighbors, and one that fails is repeated after 0.5 s. It does not yield to other events. Its time in a `lumara` cell that is short of memory was not measured.
+- A search tries at most 64 candidates and their neighbors, and one that fails is repeated after 0.5 s. It does not yield to other events. With 420 streams of 700 tokens on `lumara`, it took 0.2 s of CPU to find 4 victims for a prompt of 7,000, and 0.08 s to find none for one of 9,000 (the scheduler alone, one run).
 - A request that lacks two resources with different owners, such as a slot and its key's `max_streams`, can end one stream for each.
 - A victim has ended in vain if the request's client leaves, or its station or scheduler fails, within the next second.

@@ -21,7 +21,7 @@ including up to 6 s before its admission. All figures are simulated, from 100 s 
 | 35, 25 | Repeat | 0, 1 | 183, 196 | 4, 6 | 36 / 82, 38 / 87 | 701, 710 |
 | 30, 25 | Repeat | 0 | 134 | 4 | 40 / 75 | 727 |
 | The earlier admission | Repeat | 0, 1 | 138, 140 | 91, 81 | 69 / 135, 65 / 129 | 709, 725 |
-| **30, 20** | Repeat | 0, 1 | 241, 228 | 2, 2 | 31 / 68, 31 / 69 | 682, 704 |
+| **30, 20** | Repeat | 0, 1, 2 | 241, 228, 237 | 2, 2, 2 | 31 / 68, 31 / 69, 30 / 67 | 682, 704, 711 |
 
 In the same model, 400 s of `chat` have the same figures before and after, and no refusal.
 
