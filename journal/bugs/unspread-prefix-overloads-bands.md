@@ -1,4 +1,4 @@
-# Heavy traffic behind a prefix that is not spread overloads bands (fixed within the memory share)
+# Heavy traffic behind a prefix that is not spread overloads bands (partly fixed)
 
 **Found by** the author of [the spread](../prefix-spread.md), by inference: such a prefix takes the path on which `chat-public-prefix` collapsed.
 
@@ -21,6 +21,20 @@ That one table gives a stream's `spread_count`, prevents a second spread, and ke
 | Spread once the streams have copied as many rows as a spread would | That is about 90 streams on `lumara` (calculated), so the spread would end after the ramp. Their routes are also longer |
 | Keep a released holder's pages longer | Each satellite's first copy still happens while a user waits |
 | A window of 45 s | The existing test's prompts, one every 14 s, never reached it. The thresholds were not tuned otherwise |
+
+**`strip` was too small to show a gain.** It was simulated on bands with 48 sessions of one key, 1,500 tokens, a ramp of 55 s and seed 5, once with the spread by use and once without.
+Both runs were stopped before their end, so their tokens were not verified and there are no latencies.
+
+| | Without | With |
+| --- | --- | --- |
+| The spread | None | From 34 to 48 s |
+| Copied rows by 54 s, millions | 3.53 | 3.69 |
+| Copied rows from 54 to 87 s, millions | 0.36 | 0.21 |
+| Tokens by 80 s | 1,674 | 1,558 |
+| Refusals by 60 s, and by 80 s | 17, 19 | 17, 25 |
+
+The streams' own copies had by then brought the prefix to nearly all 128 satellites, which takes 3.1 million rows (calculated). The refusals were not examined.
+So the tests show that the copies end, and nothing yet shows that the overload does.
 
 **Cost.** One key can take that quarter of every satellite's cache from the other cached rows, and the first prefix in use keeps it. Public prefixes take precedence. A first spread on `lumara` copies 25 million rows beside the traffic.
 
