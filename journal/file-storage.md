@@ -10,6 +10,7 @@ The rejected options were judged on paper.
 | --- | --- |
 | Files get a quarter of the store's quota, and at most 2 GiB | A key knows its share, and gets a 400 that deleting files cures |
 | A transaction with `bulk_bytes` applies only while the store stays within half of its quota | etcd keeps deleted content for up to 2 minutes, so a loop of uploads and deletions fills it within any limit of live data. Streams also use it |
+| A line starts only within that half, and its result is then saved in any case | [Results that waited for space kept their streams in the store](bugs/waiting-results-pin-store.md) |
 | A batch reserves 1 KiB for each line without a result | A cancellation writes an error per line, and must not wait. 64 batches of one input file could otherwise write 1.6 GB past the limit (calculated) |
 
 etcd 3.4 and 3.5 report their quota only in `/metrics`. An option for it was rejected, because its default would be wrong for every other quota. The embedded store's quota is its size plus the free disk space.

@@ -7,7 +7,7 @@
 **Fix.** [Files can no longer fill the store](../file-storage.md). One that an earlier release or streams have filled can be freed:
 
 - A cancellation or an expiry in a full store deletes the batch's lease. An unfinished batch without a lease counts as stopped.
-- Its files are then no longer kept, and its results so far are listed, so the owner can download and delete them.
+- Its results so far are listed, and the owner can download them and delete its files. [An input that was deleted earlier is kept](full-store-cancel-loses-lines.md).
 - Once the store accepts writes, a sweep records the stop, and the other lines get their errors. If the owner has deleted one of the files, the batch ends as it is.
 
 Ending the batch at once with the results so far was rejected. A store is often full for only seconds, and each line would have lost its promised result for nothing.
@@ -18,3 +18,4 @@ Ending the batch at once with the results so far was rejected. A store is often 
 The cancellation and both deletions got 200, `/health` was 200 after 4 s, and the batch ended as `cancelled` (real processes).
 
 **Not covered.** The embedded store needs up to about 10 MiB for the log of its deletions (calculated). Files leave half of its disk free, but if something else fills that, the operator must free some.
+`test_entries_can_be_deleted_while_no_file_can_grow` shows this with a limit on file sizes, as an expected failure. A log with reserved disk space could fix it, and was not tried.

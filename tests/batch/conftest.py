@@ -1,6 +1,6 @@
 import pytest
 
-from orbitmesh.api.batch import line_generator, run, runner
+from orbitmesh.api.batch import line_generator, record_store, run, runner
 from tests.support.batches import create_client
 from tests.support.stream_api import serve_stream_cluster
 
@@ -9,6 +9,7 @@ from tests.support.stream_api import serve_stream_cluster
 def stations(tiny_model, monkeypatch):
     """Their store and streams run in accelerated time, so the wall-clock intervals are shortened too."""
     monkeypatch.setattr(line_generator, "RETRY_DELAY_S", 0.02)
+    monkeypatch.setattr(record_store, "SPACE_CHECK_INTERVAL_S", 0.02)
     monkeypatch.setattr(run, "SAVE_INTERVAL_S", 0.01)
     monkeypatch.setattr(run, "RENEWAL_INTERVAL_S", 0.05)
     monkeypatch.setattr(runner, "POLL_INTERVAL_S", 0.05)

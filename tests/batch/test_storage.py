@@ -3,23 +3,27 @@
 import asyncio
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import openai
 import pytest
 
 from orbitmesh.api import limits as api_limits
 from orbitmesh.api.batch import content, files, limits, runner
+from orbitmesh.api.batch.record_store import RecordStore
 from orbitmesh.api.batch.records import (
     CONTENT_PREFIX,
     LEDGER_KEY,
     PAGE_BYTES,
     PIECE_BYTES,
     PREFIX,
+    BatchRecord,
     FileRecord,
 )
 from orbitmesh.api.batch.request_window import WINDOW_BYTES
-from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.protocol.transactions import StoreSpace, Transaction, TransactionResult
+from orbitmesh.runtime.drivers.ground_driver import GroundDriver
+from orbitmesh.station.streams.records import decode_struct
 from tests.batch.test_files import configure_keys
 from tests.batch.test_runs import (
     BODY,
@@ -88,8 +92,7 @@ def test_files_get_a_quarter_of_the_real_quota(stations, client):
         upload_file(client, b"a")
 
 
-def test_uploads_are_refused_and_results_wait_while_half_of_the_store_is_used(stations, client, monkeypatch):
-    monkeypatch.setattr(content, "SPACE_RETRY_DELAY_S", 0.02)
+def test_uploads_are_refused_and_lines_wait_while_half_of_the_store_is_used(stations, client):
     set_quota(stations)
     for station in stations:
         station.unavailable_reason = "the test disabled the station"
@@ -98,11 +101,65 @@ def test_uploads_are_refused_and_results_wait_while_half_of_the_store_is_used(st
     with pytest.raises(openai.RateLimitError, match="keeps the rest for streams"):
         upload_file(client, b"a")
     stations[0].unavailable_reason = None
-    requests = stations[0].cluster.requests
-    wait_until(lambda: sum(map(writes_content, list(requests))) > 4)
+    requests, first_index = stations[0].cluster.requests, len(stations[0].cluster.requests)
+    wait_until(lambda: sum(each[0].bulk_bytes is not None for each in requests[first_index:]) > 4)
+    assert not stations[0].generations
     assert client.batches.retrieve(batch.id).request_counts.completed == 0
     execute(stations, delete_prefixes=("other",))
     assert wait_for_end(client, batch.id).request_counts.completed == 2
+
+
+def count_pinned_streams(stations, batch):
+    return len(read_keys(stations, f"retention/{batch.expires_at:012d}/"))
+
+
+@pytest.mark.parametrize("is_taken_over", [False, True])
+def test_started_lines_release_their_streams_while_half_of_the_store_is_used(stations, client, is_taken_over):
+    set_quota(stations)
+    stations[0].token_time_s, stations[1].unavailable_reason = 10**6, "the test disabled the station"
+    batch, cluster = submit_batch(client, encode_lines(3)), stations[0].cluster
+    wait_until(lambda: count_pinned_streams(stations, batch) == 3)
+    (key,) = read_keys(stations, BatchRecord.key_prefix)
+
+    def read_pending_numbers():
+        value = call_in_loop(stations[0], cluster.read_values, key)[key]
+        return decode_struct(key, value, BatchRecord).pending_line_numbers
+
+    wait_until(lambda: read_pending_numbers() == (1, 2, 3))
+    execute(stations, writes={"other": bytes(QUOTA_BYTES // 2)})
+    if is_taken_over:
+        stations[0].unavailable_reason, stations[1].unavailable_reason = "the station has no link", None
+        stations[0].refusal = "no_lane_available"
+    stations[0].token_time_s = 0.2
+    call_in_loop(stations[0], stations[0].fail_generations, "no_lane_available")
+    assert wait_for_end(client, batch.id, 20).request_counts.completed == 3
+    wait_until(lambda: not count_pinned_streams(stations, batch))
+
+
+def test_cancellation_releases_the_streams_of_only_its_batch(stations, client, monkeypatch):
+    wall_time = stations[0].wall_time
+    monkeypatch.setattr(RecordStore, "get_time", lambda _: wall_time)
+    for station in stations:
+        station.token_time_s = 10**6
+    cancelled, running = (submit_batch(client, encode_lines(count, BODY | {"n": 2})) for count in (3, 1))
+    assert cancelled.expires_at == running.expires_at
+    wait_until(lambda: count_pinned_streams(stations, running) == 8)
+    client.batches.cancel(cancelled.id)
+    wait_for_end(client, cancelled.id)
+    wait_until(lambda: count_pinned_streams(stations, running) <= 2)
+    end_time = stations[0].cluster.now + 10
+    wait_until(lambda: stations[0].cluster.now > end_time)
+    assert count_pinned_streams(stations, running) == 2
+
+
+@pytest.mark.parametrize(("used_bytes", "expected"), [(100, "the store is full"), (0, None)])
+def test_write_without_space_does_not_clear_the_refusal_of_a_full_store(used_bytes, expected):
+    driver = Mock()
+    driver.environment.store_refusal = "the store is full"
+    result = TransactionResult(not used_bytes, {}, StoreSpace(100, used_bytes))
+    driver._store.execute = AsyncMock(return_value=[result])
+    asyncio.run(GroundDriver._request_store(driver, [Transaction(writes={"a": b""}, bulk_bytes=1)], Mock()))
+    assert driver.environment.store_refusal == expected
 
 
 def test_batch_reserves_the_errors_of_its_lines(client, monkeypatch):
@@ -221,10 +278,10 @@ def test_save_may_take_longer_than_the_lease_timeout(stations, client, monkeypat
     write_content = content.ContentStore.write_content
     file_id = upload_file(client, encode_lines(1)).id
 
-    async def write_slowly(self, file, offset, data, is_bulk):
+    async def write_slowly(self, file, offset, data):
         if data:
             await asyncio.sleep(1.5 * runner.LEASE_TIMEOUT_S)
-        return await write_content(self, file, offset, data, is_bulk)
+        return await write_content(self, file, offset, data)
 
     monkeypatch.setattr(content.ContentStore, "write_content", write_slowly)
     batch = client.batches.create(input_file_id=file_id, endpoint=COMPLETIONS_URL, completion_window="24h")
@@ -264,6 +321,25 @@ def test_batch_is_cancelled_and_deleted_in_a_full_store(stations, client, delete
     )
     if deleted_purpose is None:
         assert list_custom_ids(client, batch) == list(range(LINE_COUNT))
+
+
+@pytest.mark.parametrize("is_output_deleted", [False, True])
+def test_full_store_keeps_the_deleted_input_of_a_cancelled_batch(
+    stations, client, monkeypatch, is_output_deleted
+):
+    batch = start_batch_at_first_station(stations, client)
+    client.files.delete(batch.input_file_id)
+    set_store_full(stations, True)
+    client.batches.cancel(batch.id)
+    if is_output_deleted:
+        client.files.delete(client.files.list().data[0].id)
+        wait_until(lambda: not read_keys(stations, CONTENT_PREFIX))
+        return
+    monkeypatch.setattr(runner, "release_abandoned_streams", release := AsyncMock())
+    wait_until(lambda: release.await_count > 2 * len(stations))  # Each sweep calls it after the deletions.
+    set_store_full(stations, False)
+    assert list_custom_ids(client, wait_for_end(client, batch.id)) == list(range(LINE_COUNT))
+    wait_until(lambda: not read_keys(stations, CONTENT_PREFIX + batch.input_file_id))
 
 
 def test_batch_of_a_removed_key_starts_no_line_until_the_key_returns(stations, client):

@@ -280,3 +280,16 @@ def test_quota_is_bounded_by_the_disk_also_after_the_directory_has_moved(tmp_pat
         (tmp_path / "first").rename(tmp_path / "second")
         (result,) = store.execute([Transaction(bulk_bytes=0)])
     assert result.succeeded and result.space.quota_bytes <= shutil.disk_usage(tmp_path).total
+
+
+@pytest.mark.xfail(strict=True, raises=StoreUnavailableError, reason="the log reserves no disk space")
+def test_entries_can_be_deleted_while_no_file_can_grow(tmp_path):
+    path, limits = tmp_path / "store.db", resource.getrlimit(resource.RLIMIT_FSIZE)
+    with closing(SqliteStore(path)) as store:
+        store.execute([Transaction(writes={"content": bytes(2**20)})])
+        try:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (path.with_suffix(".db-wal").stat().st_size, limits[1]))
+            store.execute([Transaction(delete_prefixes=("content",))])
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        assert store.execute([READ_ALL])[0].values == {}

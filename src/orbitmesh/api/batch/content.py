@@ -1,13 +1,12 @@
 """Writes, reads and deletes the content of files, in pieces of a bounded size."""
 
-import asyncio
 import logging
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from functools import partial
 
 from orbitmesh.api.batch.pipelining import map_pipelined
-from orbitmesh.api.batch.record_store import STATION_CLIENT, NoSpaceError, RecordStore
+from orbitmesh.api.batch.record_store import STATION_CLIENT, RecordStore
 from orbitmesh.api.batch.records import (
     CONTENT_PREFIX,
     PAGE_BYTES,
@@ -20,7 +19,6 @@ from orbitmesh.protocol.transactions import Transaction
 
 CHUNK_BYTES = 32 * 1024
 """Bounds a value, because a backup reads a fixed number of entries at a time."""
-SPACE_RETRY_DELAY_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -31,10 +29,10 @@ class ContentStore:
     def __init__(self, store: RecordStore) -> None:
         self._store = store
 
-    async def write_content(self, file: FileRecord, offset: int, data: bytes, is_bulk: bool = True) -> bool:
+    async def write_content(self, file: FileRecord, offset: int, data: bytes) -> bool:
         """Return False if the saved record differs from file. data is part of it once byte_count covers it.
 
-        If is_bulk and the store has no space, an upload raises NoSpaceError, and a result waits.
+        An upload can raise NoSpaceError. A result needs no free space, because its save releases its streams.
         """
         conditions = file.get_conditions()
 
@@ -45,15 +43,9 @@ class ContentStore:
                 writes[key] = add_checksum(key, data[start : start + CHUNK_BYTES])
             byte_count = page_end - page_start
             write = Transaction(
-                conditions=conditions, writes=writes, bulk_bytes=byte_count if is_bulk else None
+                conditions=conditions, writes=writes, bulk_bytes=byte_count if file.is_upload else None
             )
-            while True:
-                try:
-                    return (await self._store.execute(write, f"{file.scope}/writes", byte_count)).succeeded
-                except NoSpaceError:
-                    if file.purpose == "batch":
-                        raise
-                await asyncio.sleep(SPACE_RETRY_DELAY_S)
+            return (await self._store.execute(write, f"{file.scope}/writes", byte_count)).succeeded
 
         async with aclosing(map_pipelined(write_page, range(0, len(data), PAGE_BYTES))) as outcomes:
             async for is_written in outcomes:

@@ -15,6 +15,7 @@ from orbitmesh.api.batch.records import (
     FILE_ID_LENGTH,
     PIECE_BYTES,
     Amounts,
+    BatchRecord,
     FileRecord,
     Lease,
     Resource,
@@ -109,9 +110,15 @@ class FileStore:
 
     async def delete_expired_files(self) -> None:
         leased_ids = await self._list_leased_ids(None)
-        async for file in self._store.iterate_records(FileRecord):
-            if self._is_expired(file, leased_ids):
-                await self.delete_file(file)
+        files = {file.id: file async for file in self._store.iterate_records(FileRecord)}
+        if not (expired_ids := {file.id for file in files.values() if self._is_expired(file, leased_ids)}):
+            return
+        # A batch that was stopped in a full store has no lease, and needs its input for its lines' errors.
+        async for batch in self._store.iterate_records(BatchRecord):
+            if batch.finished_at is None and all(file.id in files for file in batch.result_files):
+                expired_ids.discard(batch.input_file.id)
+        for file_id in expired_ids:
+            await self.delete_file(files[file_id])
 
     def _is_expired(self, file: FileRecord, leased_ids: set[str]) -> bool:
         """An upload that is deleted too early starts again, so it needs no margin for a wrong clock."""

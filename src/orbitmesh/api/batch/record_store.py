@@ -1,9 +1,11 @@
 """Reads and creates the records of files and batches."""
 
+import asyncio
 import hashlib
 import logging
 import re
 import secrets
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from functools import partial
 from typing import TypeVar
@@ -39,6 +41,7 @@ STATION_CLIENT = "station"
 EXPIRY_STEP_DELAY_S = 10.0
 """A step of the clock ends no period for this long, in which a starting station hears the others' clocks."""
 DELETION_STEP_DELAY_S = 3600.0
+SPACE_CHECK_INTERVAL_S = 1.0
 
 AnyRecord = TypeVar("AnyRecord", bound=Record)
 AnyClientRecord = TypeVar("AnyClientRecord", bound=ClientRecord)
@@ -63,6 +66,8 @@ class RecordStore:
         self._enter_node = enter_node
         # Requests bypass the streams' group commit, in which a page of a file would delay tokens.
         self._window = RequestWindow(partial(enter_node, station.environment.request_store))
+        self._space_lock = asyncio.Lock()
+        self._next_space_check_time = 0.0
 
     @property
     def is_full(self) -> bool:
@@ -80,6 +85,14 @@ class RecordStore:
     def has_safely_passed(self, wall_time: float) -> bool:
         """Also leave the time to correct a step of all clocks, before a deletion that cannot be undone."""
         return min(self._list_wall_times(DELETION_STEP_DELAY_S)) >= wall_time
+
+    async def wait_for_space(self) -> None:
+        """Return once a recent check has found space for data that ranks below tokens."""
+        async with self._space_lock:
+            if time.monotonic() >= self._next_space_check_time:
+                while not (await self.send_transaction(Transaction(bulk_bytes=0), STATION_CLIENT)).succeeded:
+                    await asyncio.sleep(SPACE_CHECK_INTERVAL_S)
+                self._next_space_check_time = time.monotonic() + SPACE_CHECK_INTERVAL_S
 
     async def execute(self, transaction: Transaction, client: str, byte_count: int = 0) -> TransactionResult:
         """Like send_transaction, but raise NoSpaceError if the store has no space for bulk_bytes."""

@@ -89,18 +89,23 @@ class BatchRun:
         self._is_input_damaged = False
         self._is_over_share = False
 
-    async def run_batch(self) -> None:
-        """Raises an ExceptionGroup, with LeaseLostError or with the ApiError of an unavailable store."""
+    async def run_batch(self) -> BatchRecord:
+        """Return the finished batch.
+
+        Raises an ExceptionGroup, with LeaseLostError or with the ApiError of an unavailable store.
+        """
         async with asyncio.TaskGroup() as tasks:
             children = [
                 tasks.create_task(each) for each in (self._generate_lines(), self._renew_periodically())
             ]
             while self._batch.finished_at is None:
                 await asyncio.sleep(SAVE_INTERVAL_S)
-                if self._results or self._is_input_damaged:
+                has_started_lines = self._next_line_number > self._batch.next_line_number
+                if self._results or has_started_lines or self._is_input_damaged:
                     await self._save_results()
             for task in children:
                 task.cancel()
+        return self._batch
 
     async def _generate_lines(self) -> None:
         batch = self._batch
@@ -109,6 +114,9 @@ class BatchRun:
                 await self._pending_slots.acquire()
                 while self._unsaved_bytes > MAX_UNSAVED_BYTES:
                     await asyncio.sleep(SAVE_INTERVAL_S)
+                # The streams of a pending line are in the store already, and only its result releases them.
+                if not (batch.stop_reason or line.number in self._pending_numbers):
+                    await self._services.store.wait_for_space()
                 await self._services.context.scheduler.wait_for_turn(batch.scope)
                 self._pending_numbers.add(line.number)
                 self._next_line_number = max(self._next_line_number, line.number + 1)
@@ -193,9 +201,7 @@ class BatchRun:
         reserved_bytes = required_bytes + (min(required_bytes // 4, MAX_HEADROOM_BYTES) if open_count else 0)
         if required_bytes > file.charged_bytes:
             file = await self._reserve_bytes(file, required_bytes, reserved_bytes)
-        # The errors of a stopped batch have had their space since its creation, so they do not wait for any.
-        is_bulk = self._batch.stop_reason is None
-        if not await self._services.files.content.write_content(file, file.byte_count, data, is_bulk):
+        if not await self._services.files.content.write_content(file, file.byte_count, data):
             raise LeaseLostError
         return replace(
             file,

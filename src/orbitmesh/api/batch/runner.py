@@ -4,11 +4,13 @@ import asyncio
 import random
 import secrets
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
+from orbitmesh.api.batch.line_streams import release_abandoned_streams
 from orbitmesh.api.batch.record_store import STATION_CLIENT
 from orbitmesh.api.batch.records import BatchRecord, Lease, create_lease, encode_entries
 from orbitmesh.api.batch.run import BatchRun, BatchServices, LeaseLostError
@@ -21,6 +23,8 @@ POLL_INTERVAL_S = 1.0
 LEASE_TIMEOUT_S = 8.0
 """A lease that has not changed for this long, by the observer's own clock, may be taken."""
 SWEEP_INTERVAL_S = 300.0
+
+Sweep = Callable[[], Awaitable[None]]
 
 
 class BatchRunner:
@@ -80,13 +84,19 @@ class BatchRunner:
         writes = encode_entries(lease, *batch.result_files)
         transaction = Transaction(conditions=previous.get_conditions(), writes=writes)
         if (await store.execute(transaction, STATION_CLIENT)).succeeded:
-            self._runs[batch.id] = asyncio.create_task(_finish_run(BatchRun(self._services, batch, lease)))
+            self._runs[batch.id] = asyncio.create_task(self._finish_run(batch, lease))
+
+    async def _finish_run(self, batch: BatchRecord, lease: Lease) -> None:
+        with _contain_exceptions():
+            if (await BatchRun(self._services, batch, lease).run_batch()).stop_reason:
+                self._is_sweep_due.set()
 
     async def _sweep_periodically(self) -> None:
         while True:
             await wait_until_due(self._is_sweep_due, SWEEP_INTERVAL_S * random.uniform(0.5, 1.0))
             batches, files = self._services.batches, self._services.files
-            sweeps = [batches.sweep_batches, files.delete_expired_files]
+            release = partial(release_abandoned_streams, self._services.store, self._services.generator)
+            sweeps: list[Sweep] = [batches.sweep_batches, files.delete_expired_files, release]
             # This search takes a request per file, so one station runs it per interval, on average.
             if random.randrange(self._station_count) == 0:
                 sweeps.append(files.content.delete_orphaned_content)
@@ -101,11 +111,6 @@ async def wait_until_due(is_due: asyncio.Event, timeout_s: float) -> None:
         async with asyncio.timeout(timeout_s):
             await is_due.wait()
     is_due.clear()
-
-
-async def _finish_run(run: BatchRun) -> None:
-    with _contain_exceptions():
-        await run.run_batch()
 
 
 @contextmanager

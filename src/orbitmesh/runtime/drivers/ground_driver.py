@@ -77,7 +77,11 @@ class GroundDriver(ProcessDriver):
     async def _request_store(self, transactions: list[Transaction], callback: StoreCallback) -> None:
         try:
             results = await self._store.execute(transactions)
-            if any(transaction.writes for transaction in transactions):
+            # A transaction that lacks space is answered without an attempt to write.
+            if any(
+                transaction.writes and (result.space is None or result.space.can_hold(transaction))
+                for transaction, result in zip(transactions, results, strict=True)
+            ):
                 self.environment.store_refusal = None
         except StoreUnavailableError as error:
             logger.debug("store request failed: %s", error)
