@@ -12,6 +12,8 @@
 
 **Cost.** Such a stop takes one election longer, and at most 5 s.
 
+**What the first fix missed.** It wrote only after a complete drain. The tester of the fix had the drain refused or time out, and the old history served. The write now follows any drain.
+
 **A hang that the test found.** Two hosts exited with the reason before the third had read their reports, so it waited without end. A launcher that refuses its start now answers five more polls, as it did for a conflict between hosts.
 
 **What no start can detect.** In each case the files equal those of a cluster that must start:

@@ -4,6 +4,7 @@ import shutil
 import signal
 from contextlib import ExitStack
 
+import httpx
 import pytest
 
 from orbitmesh.runtime.host.ports import find_free_ports
@@ -87,7 +88,10 @@ def test_export_of_one_host_is_restored_on_another_after_the_loss_of_all_members
 
 def test_directory_of_a_host_that_left_first_does_not_start_beside_empty_ones(start_hosts):
     *others, last = wait_for_hosts(start_hosts("--store=etcd"))
+    request = {"nodes": ["station-00", "station-01"]}
+    httpx.post(f"{last.admin_url}/drains", json=request, timeout=60).raise_for_status()
     last.stop(signal.SIGTERM)
+    assert "stopping without a complete drain" in last.log_path.read_text()
     stop_hosts(others)
     for host in others:
         shutil.rmtree(host.state_directory)

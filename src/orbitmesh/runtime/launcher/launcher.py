@@ -238,8 +238,7 @@ class Launcher:
         Its disk then proves that the others went on, and starts no older history beside empty directories.
         """
         deployment, pids = self._cluster.deployment, self._programs.shared.pids
-        if not await drains.drain_local_host():
-            return
+        await drains.drain_local_host()
         members = self._layout.local_nodes.intersection(self._programs.ports.etcd_members)
         statuses = self._cluster.get_node_statuses()
         others = [

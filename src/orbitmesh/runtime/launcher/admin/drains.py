@@ -123,8 +123,8 @@ class Drains:
         names = self._resolve_names(request, (await self._read_record())[1].names)
         await self._update_record(lambda owners: {key: value - names for key, value in owners.items()})
 
-    async def drain_local_host(self) -> bool:
-        """Prepare this host's shutdown, which proceeds whatever the outcome. Return whether it is drained."""
+    async def drain_local_host(self) -> None:
+        """Prepare this host's shutdown, which proceeds whatever the outcome."""
         # The request's timeout names the obstacle, but is checked only between calls to the store.
         request = DrainRequest(host=self._layout.local_host.name, timeout_s=0.98 * SHUTDOWN_TIMEOUT_S)
         logger.info("draining for up to %g s; a second signal stops at once", SHUTDOWN_TIMEOUT_S)
@@ -133,8 +133,6 @@ class Drains:
                 await self.drain_nodes(request, self._host_owner)
         except (UsageError, TimeoutError, StoreUnavailableError) as error:
             logger.warning("stopping without a complete drain: %s", str(error) or "the store is too slow")
-            return False
-        return True
 
     async def restore_local_host(self) -> frozenset[int]:
         """End the drain of this host's last shutdown, and return the nodes that stay drained.
