@@ -71,3 +71,8 @@ It took 38.9 ms of CPU per token, and was host-limited with 12 ms.
 The spread does not cover private prefixes, whose test then failed for another reason. A prompt's final request replaces a lane's copy unless that is long, and the length omitted the outstanding chunks.
 A copy with 40 of its 79 chunks waiting at a peer was cancelled, and their replies were discarded. A copy in a tree now always finishes.
 With 9 users of 768 rows on `small` and 8 seeds (**simulated**), the most rows sent to one satellite fell from 4,072 to 2,038, of which it needs 1,536, and the last first token from 3.4 to 2.0 s.
+
+## The question for a machine of its own
+
+Does the spread by use help 400 sessions of one key behind 1,500 private tokens on `lumara`? `strip` is too small to show the bug, and its simulation was slightly worse with the spread. One machine of 32 cores is the smallest that runs it without being late.
+The same machine then repeats [the audit with a killed host](bugs/recovery-starts-again.md), which no simulation finishes in time.
