@@ -153,10 +153,33 @@ def test_flex_streams_yield_their_keys_max_streams(station, tier):
     counts = []
     for _ in range(4):
         mesh.submit_requests("a", 1, station, tier=tier)
+        mesh.run_for(1)
         counts.append(sum(item.state == "running" for item in flex))
-        mesh.run_for(MAX_QUEUE_TIME_S + 0.2)
+        mesh.run_for(MAX_QUEUE_TIME_S - 0.8)
     assert oversized.state == "refused" and counts == [2, 1, 0, 0]
     assert (mesh.count_scopes("running"), mesh.count_scopes("rate_limit_exceeded")) == ({"a": 3}, {"a": 1})
+
+
+def test_finished_stream_of_another_station_ends_no_flex_stream():
+    mesh = SlotMesh(100, Account("a", max_streams=2))
+    (flex,) = mesh.submit_requests("a", 1, tier="flex")
+    for station in (1, 2, 1):
+        (request,) = mesh.submit_requests("a", 1, station)
+        mesh.run_for(2)
+        assert (flex.state, request.state) == ("running", "running")
+        request.state = "finished"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A closed congestion window exchanges no stream"
+)
+def test_request_replaces_a_flex_stream_while_the_hosts_are_short_of_cpu(tiny_model, monkeypatch):
+    cluster = start_slow_mesh(tiny_model, "bands", *SMALL_BANDS)
+    open_admitted_streams(cluster, 1, "first", "flex")
+    window = cluster.get_node(cluster.nodes.stations[0])._generator._window
+    monkeypatch.setattr(type(window), "is_closed", True)
+    monkeypatch.setattr(window, "has_room", lambda *_: False)
+    assert open_admitted_streams(cluster, 1, "second")
 
 
 def test_full_congestion_window_is_shared_only_with_a_request_that_gets_a_slot():

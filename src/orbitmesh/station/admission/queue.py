@@ -41,6 +41,8 @@ ROUND_INTERVAL_S = 0.5
 SHORTAGE_DELAY_S = 2 * ROUND_INTERVAL_S
 """A request that has waited this long lacks capacity, and does not merely await the scheduler's reply."""
 USAGE_TIMEOUT_S = 5.0
+LIMIT_CHECK_DELAY_S = 1.5 * ROUND_INTERVAL_S
+"""By then, no report counts a stream that ended before an admission."""
 MAX_REMEMBERED_REQUEST_COUNT = 256
 MAX_FLEX_LOAD = 0.5
 """A flex request starts only below this share of the mesh's capacity, and of its key's max_streams."""
@@ -127,6 +129,8 @@ class AdmissionQueue(Generic[Generation]):
         """By scope, the expiry time of the latest LimitedScopes that named it."""
         self._shortage_until = -math.inf
         """The expiry time of the latest CapacityShortage."""
+        self._limit_checks: deque[tuple[float, _QueueEntry[Generation]]] = deque()
+        """The placed entries that may have exceeded max_streams, and when to check that."""
         self._handled_request_ids: deque[int] = deque(maxlen=MAX_REMEMBERED_REQUEST_COUNT)
         self._delegations: dict[str, tuple[float, tuple[str, int]]] = {}
         """By id, the expiry time, scope and tier of each stream that another station has yet to report."""
@@ -187,6 +191,7 @@ class AdmissionQueue(Generic[Generation]):
     def serve_queue(self) -> None:
         """Call several times per ROUND_INTERVAL_S."""
         self._remove_expired_state()
+        self._enforce_stream_limits()
         for entry in self._unplaced_entries:
             entry.generation.preemptible_tier = self._get_preemptible_tier(entry)
         if self._entries:
@@ -342,10 +347,15 @@ class AdmissionQueue(Generic[Generation]):
         """Call once entry has its capacity. The stations own the congestion window and max_streams."""
         if entry.victim and not entry.victim.is_stopped:
             entry.victim.fail(get_preemption_error(entry.victim.request.tier, entry.tier))
-        admission = entry.generation.admission
-        is_new_load = admission is not Admission.COMPLETE
-        if is_new_load and not entry.is_flex and self._get_limit_share(entry.scope, FLEX_TIER, admission) > 1:
-            self._preempt_flex_generation(entry.scope)
+        if not (entry.is_flex or entry.generation.admission is Admission.COMPLETE):
+            self._limit_checks.append((self._environment.now + LIMIT_CHECK_DELAY_S, entry))
+
+    def _enforce_stream_limits(self) -> None:
+        while self._limit_checks and self._limit_checks[0][0] <= self._environment.now:
+            _, entry = self._limit_checks.popleft()
+            share = self._get_limit_share(entry.scope, FLEX_TIER, entry.generation.admission)
+            if share > 1 and not entry.generation.is_stopped:
+                self._preempt_flex_generation(entry.scope)
 
     def _preempt_flex_generation(self, scope: str) -> None:
         request = PreemptionRequest(scope, self._environment.random.getrandbits(62))
