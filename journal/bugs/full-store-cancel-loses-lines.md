@@ -13,3 +13,5 @@ The etcd client drops the writes of a transaction without space, and the driver 
 No other code clears the refusal.
 
 **Tests.** `test_full_store_keeps_the_deleted_input_of_a_cancelled_batch` and `test_write_without_space_does_not_clear_the_refusal_of_a_full_store`. Each fails without its fix.
+
+**Rerun.** In two runs of the tester's script, all 200 lines had a result, and all 89 lists had the result file (real processes).

@@ -24,3 +24,6 @@ A stopped batch also never released the streams of its running lines.
 
 **Costs.** Results of running lines can take the store past half, by up to the files' quarter (calculated). A running batch adds one read per second.
 For a day after its creation, a stopped batch adds one read to each sweep. The released streams still stay for `service.retention_s`.
+
+**Rerun.** The tester's script waits for 500 streams while the store is above half, which can no longer happen, so a copy waited 120 s instead. 92 streams were billed, and all their 46 results were saved.
+After etcd's compaction the store was at 46.3%, the upload got a 200, and the batches continued (real processes, one run). The cancellation's release was checked only by its test.

@@ -108,7 +108,14 @@ class FairWorker:
 
         self._queue.push_item(client, start_job)
         self._start_next_job()
-        await asyncio.wait([started], timeout=None if deadline is None else deadline - time.monotonic())
+        try:
+            await asyncio.wait([started], timeout=None if deadline is None else deadline - time.monotonic())
+        except asyncio.CancelledError:
+            if started.done():
+                started.result().cancel()
+            else:
+                self._queue.remove_item(client, start_job)
+            raise
         if not started.done():
             self._queue.remove_item(client, start_job)
             message = "Too many requests await parsing at this station; retry later or use another station."
