@@ -1,6 +1,7 @@
 # A host that is short of CPU time
 
 Figures are **simulated** unless labeled otherwise. The mechanisms have no valid run on real processes here.
+The median and the launcher's part in this design were later [replaced](cpu-shortage.md).
 
 ## Problem
 

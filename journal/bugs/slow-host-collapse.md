@@ -24,4 +24,6 @@ A host that loses its power costs a fifth of the output for 10 to 20 s, so a slo
 **On real machines,** [one run with the fix](../scaling.md#run-3-after-the-fix-of-the-collapse) did not collapse, with up to 64% of steal on a host: 2,552 tokens/s, no error and a p99 ITL of 721 ms.
 No host reported starvation in it, so it did not exercise counting one as lost. One run is weak evidence, because one of the three earlier runs had no collapse either.
 
+Later runs did count real hosts as lost, and show that [several starved ones](several-starved-hosts.md) still cost most of the output.
+
 **Tests.** `tests/faults/test_slow_hosts.py`, with a simulated CPU. `benchmarks.lost_host --cpu-share` starves a real launcher.

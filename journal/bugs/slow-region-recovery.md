@@ -12,4 +12,6 @@ but ten `default` streams had no token for 33 to over 83 s. Their connections en
 **One launcher that loses much CPU time degrades too.** A run of the main job at b6ef2348 with 8.3 cores of steal and a p99 lateness of 360 ms had a p99 ITL of 2.7 s and 447 tokens/s.
 544 requests had a refusal or an error, and two waited too long for a first token or an error, which failed the verdict.
 
+Streams now [pause when CPU is short](../cpu-shortage.md), up to [a limit](severe-cpu-shortage.md). These runs were not repeated.
+
 **Test.** None: it needs a full-size run.

@@ -6,10 +6,12 @@ from itertools import pairwise
 import pytest
 
 from orbitmesh.protocol.decode_messages import ShareRequest
+from orbitmesh.protocol.kv_messages import RowsReply, RowsRequest
+from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.protocol.timeouts import MAX_PAUSE_S, PAUSE_SPREAD
 from orbitmesh.station.admission.congestion_window import MIN_SIZE
 from tests.support.host_cpus import HostCpus
-from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 
@@ -34,14 +36,23 @@ def count_tokens(streams, start_time, end_time):
     return sum(start_time <= time < end_time for stream in streams for time in stream.times)
 
 
-def test_output_follows_the_cpu_time_and_returns_with_it(tiny_model):
+@pytest.mark.parametrize(
+    "cpu_share",
+    [
+        0.2,
+        pytest.param(
+            0.01, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/severe-cpu-shortage.md")
+        ),
+    ],
+)
+def test_output_follows_the_cpu_time_and_returns_with_it(tiny_model, cpu_share):
     cluster, streams = start_streams(tiny_model, 12, 700, check_pieces=False)
     host = HostCpus(cluster, [cluster.nodes.satellites]).hosts[0]
     cluster.run_for(1)
     start_time, normal_rate = cluster.now, count_tokens(streams, cluster.now - 1, cluster.now)
-    host.core_count = 0.2 * host.cpu_time_s
+    host.core_count = cpu_share * host.cpu_time_s
     cluster.run_for(14)
-    assert count_tokens(streams, start_time + 5, start_time + 14) / 9 > 2 / 3 * 0.2 * normal_rate
+    assert count_tokens(streams, start_time + 5, start_time + 14) / 9 > 2 / 3 * cpu_share * normal_rate
     host.core_count = math.inf
     cluster.run_for(4)
     assert count_tokens(streams, cluster.now - 1, cluster.now) > 0.9 * normal_rate
@@ -91,3 +102,29 @@ def test_pausing_hosts_admit_resumes_and_no_new_streams(tiny_model):
     refused.wait_for_end()
     assert refused.error.code == "overloaded"
     first.resume(0).wait_for_tokens(len(first.tokens) + 5, 10)
+
+
+def test_stations_report_less_often_while_their_host_pauses(tiny_model, monkeypatch):
+    cluster, _ = start_streams(tiny_model, 1, 400)
+    backend = cluster.get_node(cluster.nodes.stations[0])._generator._backend
+    cluster._environments[cluster.nodes.stations[0]].pause_s = MAX_PAUSE_S
+    cluster.run_for(0.5)
+    reports = record_messages(monkeypatch, StationRequirements)
+    for _ in range(40):
+        cluster.call_node(cluster.nodes.stations[0], backend._report_change, 0, ())
+        cluster.run_for(0.05)
+    assert len(reports) < 25  # Of all stations, which also answer each heartbeat.
+
+
+@pytest.mark.parametrize(("reply_delay_s", "is_repeated"), [(0.0, True), (0.5, False)])
+def test_copy_repeats_no_request_while_replies_wait_for_the_host(
+    tiny_model, monkeypatch, reply_delay_s, is_repeated
+):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    for satellite in cluster.nodes.satellites:
+        cluster._environments[satellite].reply_delay_s = reply_delay_s
+    filter_messages(monkeypatch, lambda _network, _destination, message: not isinstance(message, RowsReply))
+    requests = record_messages(monkeypatch, RowsRequest)
+    open_stream(cluster, create_token_ids(20), 5)
+    cluster.run_for(4.5)
+    assert requests and any(part.is_probe for item in requests for part in item.ranges) == is_repeated

@@ -1,6 +1,8 @@
 """What a host's supervisor concludes from its satellites' wake times, and the priorities that it sets."""
 
 import os
+import signal
+import subprocess
 import time
 from itertools import pairwise
 from types import SimpleNamespace
@@ -15,6 +17,7 @@ from orbitmesh.runtime.host.shared_memory import SharedMemory
 from orbitmesh.runtime.host.starvation import StarvationDetector
 from orbitmesh.runtime.launcher.cpu_monitor import CpuMonitor
 from orbitmesh.runtime.launcher.priorities import LOWERED_DURATION_S, MAX_NICENESS, MIN_NICENESS
+from orbitmesh.runtime.launcher.supervisor import Supervisor
 from orbitmesh.runtime.transport.inbox import create_inboxes
 from orbitmesh.scenario.loading import load_scenario
 
@@ -96,16 +99,17 @@ class FakeHost:
         deployment = SimpleNamespace(
             context=SimpleNamespace(nodes=SimpleNamespace(satellites=range(STATION)))
         )
-        self.monitor = CpuMonitor(SimpleNamespace(shared=self.shared, ports=ports, deployment=deployment))
+        self.programs = SimpleNamespace(shared=self.shared, ports=ports, deployment=deployment)
+        self.monitor = CpuMonitor(self.programs)
 
-    def take_samples(self, duration_s, satellite_wait_s, station_wait_s=0.0, paused_nodes=()):
+    def take_samples(self, duration_s, satellite_wait_s, station_wait_s=0.0):
         for _ in range(round(duration_s / STEP_S)):
             self.now += STEP_S
             for node, inbox in self.inboxes.items():
                 inbox.state["wake_time"] = self.now - (
                     station_wait_s if node == STATION else satellite_wait_s
                 )
-            self.monitor.take_sample(paused_nodes)
+            self.monitor.take_sample()
 
     def get_niceness(self, node):
         return self.niceness.get(FIRST_PID + node, 0)
@@ -126,11 +130,30 @@ def test_host_whose_satellites_wait_for_seconds_is_starved(monkeypatch):
     assert host.shared.starvation.read_value(0).satellites == tuple(SATELLITES)
 
 
-@pytest.mark.parametrize(("wait_s", "paused_nodes"), [(2.0, SATELLITES), (6.0, ())])
-def test_stopped_satellites_are_no_shortage(monkeypatch, wait_s, paused_nodes):
+def test_satellites_that_another_program_stops_are_no_shortage(monkeypatch):
     host = FakeHost(monkeypatch)
-    host.take_samples(10, wait_s, paused_nodes=paused_nodes)
-    assert list(host.shared.shortage) == [0.0, 0.0]
+    supervisor = Supervisor(host.programs, host.shared.pids, None)
+    supervisor._monitor = host.monitor
+    processes = [subprocess.Popen(["sleep", "60"]) for _ in SATELLITES]
+    supervisor._nodes_by_pid = {process.pid: node for node, process in enumerate(processes)}
+
+    def send_signal(signal_number, event):
+        for process in processes:
+            process.send_signal(signal_number)
+            os.waitid(os.P_PID, process.pid, event | os.WNOWAIT)
+        supervisor._record_stops()
+
+    try:
+        send_signal(signal.SIGSTOP, os.WSTOPPED)
+        host.take_samples(4, 2.0)
+        assert list(host.shared.shortage) == [0.0, 0.0]
+        send_signal(signal.SIGCONT, os.WCONTINUED)
+        host.take_samples(STEP_S, 4.0)
+        assert list(host.shared.shortage) == [0.0, 2 * STEP_S]
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
 
 
 def test_station_has_precedence_during_a_shortage_and_satellites_keep_their_niceness(monkeypatch):

@@ -1,5 +1,6 @@
 """One seeded run on `small`: a workload under random faults, then healing and a liveness check."""
 
+import math
 import sys
 import traceback
 from collections.abc import Callable, Iterator, Sequence
@@ -21,6 +22,7 @@ from orbitmesh.emulation.faults import Fault
 from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.orbit.topology import Topology
 from orbitmesh.runtime.simulator.impairments import Impairments
+from tests.support.host_cpus import HostCpus
 from tests.support.mesh_cluster import MeshCluster
 
 WORKLOAD_DURATION_S = 30.0
@@ -29,6 +31,9 @@ LAST_FAULT_TIME_S = 24.0
 RESUME_TIMEOUT_S = 120.0
 """The longest time after healing in which no resumed stream gets a token."""
 DRAIN_TIMEOUT_S = 60.0
+SLOW_HOST_PROBABILITY = 0.25
+SLOW_CORE_COUNTS = (0.01, 0.04, 0.15)
+"""For the whole shell. Eight streams need about 0.3."""
 SLICED_WEIGHT_MEMORY_MB = {2: 620, 3: 500, 4: 440}
 """By ring count, memory in which a model of 4 layers fits only with three quarters of each expert."""
 SCHEMA = {"type": "array", "items": {"enum": ["north", "south", [1, 2], {"a": None}]}, "minItems": 30}
@@ -318,6 +323,33 @@ class BandFaultInjector(FaultInjector):
     """Also aims at the links of a ring, at whole planes and rings, and at the scheduler's station."""
 
     _drain_revision = 0
+
+    def schedule_random_faults(self) -> None:
+        # A generator of its own leaves the draws of each seed's other faults as they are.
+        random = Random(copy(self._random).random())
+        super().schedule_random_faults()
+        if random.random() < SLOW_HOST_PROBABILITY:
+            time = self._cluster.now + random.uniform(1, LAST_FAULT_TIME_S)
+            self._cluster.call_at(time, self._slow_host, random)
+
+    def _slow_host(self, random: Random) -> None:
+        """Limit the CPU of consecutive slots of all planes, which may be the whole shell."""
+        cluster, host_count = self._cluster, random.choice([1, 2, 4, 4])
+        slot_count, index = (
+            cluster.context.scenario.constellation.satellites_per_plane,
+            random.randrange(host_count),
+        )
+        satellites = [
+            node for node in self._nodes.satellites if node % slot_count * host_count // slot_count == index
+        ]
+        host = HostCpus(cluster, [satellites]).hosts[0]
+        host.core_count = random.choice(SLOW_CORE_COUNTS) / host_count
+        end_time = cluster.now + random.choice(FAULT_DURATIONS_S[2:])
+        cluster.timeline.append(
+            (cluster.now, f"{host.core_count} cores until {end_time:.3f} for {satellites}")
+        )
+        cluster.call_at(end_time, setattr, host, "core_count", math.inf)
+        self.heal_time = max(self.heal_time, end_time)
 
     def drain_satellites(self, satellites: Sequence[int], duration_s: float) -> None:
         self._write_drains(satellites)

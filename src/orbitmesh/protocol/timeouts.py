@@ -19,6 +19,9 @@ MAX_PAUSE_S = GAP_TIMEOUT_S / 2
 PAUSE_SPREAD = 0.25
 """A host that is short of CPU time pauses a stream between two passes, by its present pause_s within this
 share. Streams would otherwise stay in the step in which the shortage found them."""
+GROUND_PAUSE_SHARE = 0.125
+"""The periodic work of that host's stations waits this share of pause_s longer. They have precedence, and
+would otherwise take most of its CPU time."""
 
 # From the last progress toward the next token.
 PROGRESS_TIMEOUT_S = PROMISED_GAP_S - 1.5

@@ -44,7 +44,7 @@ class GenerationBase(ABC):
         self.token_ids = self._sequence.token_ids
         self.is_stopped = False
         self.check_time = -math.inf
-        """Until then check_deadlines would do nothing, unless the hosts are congested. A stop resets it."""
+        """Until then check_deadlines would do nothing. A stop resets it."""
         self.admission = Admission.NONE
         """What it keeps from the stream's previous generation."""
         self.spread_count = 0

@@ -13,6 +13,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.stream_messages import Admission
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.protocol.tiers import PRIORITY_TIER
+from orbitmesh.protocol.timeouts import GROUND_PAUSE_SHARE
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.admission.model_chooser import ModelChooser
@@ -295,7 +296,8 @@ class Generator:
             self._network.relay_station = None
 
     def _run_tick(self) -> None:
-        self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
+        interval_s = TICK_INTERVAL_S + GROUND_PAUSE_SHARE * self._environment.pause_s
+        self._environment.call_at(self._environment.now + interval_s, self._run_tick)
         if self._backend is None and self._directory.lanes:
             self._backend = self._backend_type(self._services)
         if self._backend:
@@ -317,7 +319,7 @@ class Generator:
     def _list_due_generations(self) -> list[GenerationBase]:
         has_changed = self._directory.change_count != self._checked_change_count
         self._checked_change_count, now = self._directory.change_count, self._environment.now
-        if has_changed or self.is_drained or self._window.is_congested:
+        if has_changed or self.is_drained:
             return list(self._running)
         return [generation for generation in self._running if now > generation.check_time]
 

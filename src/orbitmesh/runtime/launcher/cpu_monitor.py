@@ -18,8 +18,6 @@ from orbitmesh.runtime.transport.inbox import WakeTimes
 
 logger = logging.getLogger(__name__)
 
-MAX_WAIT_S = 5.0
-"""A satellite that has kept its wake time for longer is stopped, and does not wait for a core."""
 MAX_SAMPLE_DURATION_S = 0.5
 """A longer time between two samples was a stop of the whole host, which leaves no lasting load."""
 MAX_GROUND_WAIT_S = 0.5
@@ -38,6 +36,8 @@ class CpuMonitor:
         self._ground_nodes = sorted(local_nodes.difference(satellites))
         self._is_satellite = np.isin(self._wake_times.nodes, self._satellites)
         self._may_count_as_lost = 0 < len(self._satellites) < MAX_STARVED_SHARE * len(satellites)
+        self._start_times = np.zeros(len(programs.shared.pids))
+        """By node, when its process last started or continued, or inf while that is stopped."""
         self._controller = PauseController()
         self._starvation = StarvationDetector()
         self._priority = GroundPriority()
@@ -48,16 +48,20 @@ class CpuMonitor:
         if inbox := self._inboxes.get(node):
             inbox.state["wake_time"] = -1.0
         self._priority.raise_processes(())
+        self.record_state(node, is_running=True)
 
-    def take_sample(self, paused_nodes: Collection[int]) -> None:
+    def record_state(self, node: int, is_running: bool) -> None:
+        self._start_times[node] = time.monotonic() if is_running else np.inf
+
+    def take_sample(self) -> None:
         """Call at least every SAMPLE_INTERVAL_S. The start saturates any host briefly, and is ignored."""
         now, shared, controller = time.monotonic(), self._shared, self._controller
         if now < self._sample_time + SAMPLE_INTERVAL_S or not shared.is_ready[0]:
             return
         duration_s, self._sample_time = min(now - self._sample_time, MAX_SAMPLE_DURATION_S), now
         nodes, delays_s = self._wake_times.nodes, self._wake_times.get_delays()
-        is_running = (np.asarray(shared.pids)[nodes] != 0) & ~np.isin(nodes, list(paused_nodes))
-        delays_s[~is_running | (self._is_satellite & (delays_s > MAX_WAIT_S))] = 0.0
+        delays_s = np.minimum(delays_s, now - self._start_times[nodes])
+        delays_s[np.asarray(shared.pids)[nodes] == 0] = 0.0
         time_scale = shared.clock.time_scale
         controller.record_sample(delays_s[self._is_satellite] / time_scale, duration_s / time_scale)
         shared.shortage[0], shared.shortage[1] = controller.pause_s, controller.reply_delay_s

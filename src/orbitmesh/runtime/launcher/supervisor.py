@@ -44,7 +44,6 @@ class Supervisor:
         self._nodes_by_pid: dict[int, int] = {}
         self._commands: dict[int, NodeCommand] = {}
         self._restart_times: dict[int, float] = {}
-        self._paused_nodes: set[int] = set()
         self._monitor = CpuMonitor(programs)
 
     def run_commands(self) -> None:
@@ -65,7 +64,8 @@ class Supervisor:
                 self._apply_command(commands.popleft())
             else:
                 self._restart_crashed_nodes()
-                self._monitor.take_sample(self._paused_nodes)
+                self._record_stops()
+                self._monitor.take_sample()
         # The kernel then reaps the nodes in parallel, and wait fails once the last one is gone.
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
         for pid in self._nodes_by_pid:
@@ -78,7 +78,6 @@ class Supervisor:
         node = command.node
         self._commands[node] = command
         self._restart_times.pop(node, None)
-        (self._paused_nodes.add if command.state == "paused" else self._paused_nodes.discard)(node)
         if command.state == "killed":
             self._kill_node(node)
             if command.should_wipe:
@@ -107,6 +106,14 @@ class Supervisor:
         for node, restart_time in list(self._restart_times.items()):
             if time.monotonic() >= restart_time:
                 self._apply_command(NodeCommand(node, self._commands[node].state))
+
+    def _record_stops(self) -> None:
+        """A stopped process misses its wake times too, whoever has sent the signal."""
+        with suppress(ChildProcessError):
+            while change := os.waitid(os.P_ALL, 0, os.WSTOPPED | os.WCONTINUED | os.WNOHANG):
+                self._monitor.record_state(
+                    self._nodes_by_pid[change.si_pid], change.si_code == os.CLD_CONTINUED
+                )
 
     def _kill_node(self, node: int) -> None:
         if pid := self._pids[node]:

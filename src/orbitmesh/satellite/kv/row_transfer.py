@@ -14,7 +14,7 @@ from typing import Final
 from msgspec import structs
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
+from orbitmesh.protocol.environment import ROUTE_HOP_COUNT, Cancellable, Environment, is_host_saturated
 from orbitmesh.protocol.kv_messages import (
     MAX_PRIORITY_ROW_COUNT,
     PrefixName,
@@ -486,6 +486,12 @@ class RowCopy:
         if time < self._deadline:
             self._start_timer()
             return
+        environment = self._transfers.environment
+        if (delay_s := ROUTE_HOP_COUNT * environment.reply_delay_s) > self._timeout_s:
+            # The replies wait for this host's cores, and repeated requests would lengthen that wait.
+            self._deadline = environment.now + min(delay_s, MAX_IDLE_TIMEOUT_S)
+            self._start_timer()
+            return
         self._deadline = inf
         self._timeout_count += 1
         self._expired_timeout_s, self._window_limit = self._timeout_s, 1
@@ -503,7 +509,7 @@ class RowCopy:
         self._send_requests()
 
     def _get_window_size(self, holder: int) -> int:
-        if self._transfers.environment.lateness_s > MAX_LATENESS_S:
+        if is_host_saturated(self._transfers.environment):
             return LATE_WINDOW_SIZE
         if holder not in self._window_sizes:
             self._window_sizes[holder] = self._transfers.get_window_size(holder)

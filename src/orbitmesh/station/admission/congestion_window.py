@@ -17,8 +17,10 @@ ROUND_TRIP_EVENT_COUNT = 30
 MAX_HOST_DELAY_S = 2.5
 MAX_REPLY_DELAY_S = 0.5
 """With more on each hop of its own host, the station would learn of the congestion after its timeouts."""
-STALL_COST_S = 0.1
-STALL_BURST_S = 2.0
+MAX_OPEN_PAUSE_S = 0.2
+"""With a longer pause between tokens, no new stream is admitted."""
+STALL_COST_S = 1.0
+STALL_BURST_S = 20.0
 """Each stall without a reported loss adds the former to a backlog, which drains in real time. Its excess over
 the latter is congestion: late relays delay reports without making their senders late."""
 LIMITING_UPDATE_COUNT = 3
@@ -68,7 +70,7 @@ class CongestionWindow:
     @property
     def is_closed(self) -> bool:
         """Hosts that pause their streams are on time, but have no CPU time for further ones."""
-        return self.is_congested or self.pause_s > 0
+        return self.is_congested or self.pause_s > MAX_OPEN_PAUSE_S
 
     @property
     def is_recently_congested(self) -> bool:
@@ -91,7 +93,7 @@ class CongestionWindow:
         return self.is_congested and running_count > MIN_SIZE
 
     def record_stall(self) -> None:
-        """Call once for each token that is overdue without a reported loss. The effect is immediate."""
+        """Call once for each token, prefill or copy that is overdue without a reported loss."""
         now = self._environment.now
         end_time = max(self._backlog_end_time, now) + STALL_COST_S
         self._backlog_end_time = min(end_time, now + STALL_BURST_S + MAX_HOST_DELAY_S)

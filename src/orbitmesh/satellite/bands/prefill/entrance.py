@@ -79,8 +79,12 @@ class Entrance:
         if chunk.end_position > chosen.run.plan.finished_position:
             interval_s = self._get_stop_time(chosen).get_interval(chunk.position, waiting.next_count)
             interval_s += get_pacing_delay(interval_s, self._environment.lateness_s)
-            self._admission_time = now + interval_s + CHUNK_PAUSE_SHARE * self._environment.pause_s
+            self._admission_time = now + interval_s + self._get_host_delay()
         self._start_operation(chosen.run, chosen.stop)
+
+    def _get_host_delay(self) -> float:
+        """A chunk's stops take turns with the passes' steps, so chunks also wait while those are slow."""
+        return CHUNK_PAUSE_SHARE * self._environment.pause_s + self._environment.reply_delay_s
 
     def _get_stop_time(self, prompt: EntrancePrompt) -> StopTime:
         run = prompt.run

@@ -261,7 +261,7 @@ class BandGeneration(GenerationBase):
         if may_restart and self.needs_recovery(0.0 if has_loss and is_decoding else host_delay_s):
             self._restart_run()
         elif is_decoding and self._replicas.is_settled(self._placement):
-            if may_restart and not self._replicas.awaits_replies():
+            if not self._replicas.awaits_replies():
                 self.check_time = self._stalls.get_next_deadline()
             return
         self._advance_phase()
@@ -460,6 +460,8 @@ class BandGeneration(GenerationBase):
             "stream %.8s restarts after a timeout while %s at position %d on %s",
             *(self.stream_id, self.phase.name.lower(), len(self.token_ids) - 1, self.routes.groups),
         )
+        if self.phase is not Phase.DECODING and self._is_stall_unexplained():
+            self._services.window.record_stall()
         if self.phase is Phase.PREFILLING:
             self._restart_prefill()
             return

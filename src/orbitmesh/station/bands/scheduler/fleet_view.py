@@ -14,11 +14,13 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.environment import MAX_STARVED_SHARE
 from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport
 from orbitmesh.station.bands.scheduler.cell_map import CellArea
-from orbitmesh.station.bands.scheduler.silent_regions import SilentRegions
+from orbitmesh.station.bands.scheduler.silent_regions import SilentRegions, label_components
 
 REFRESH_INTERVAL_S = 2.0
 PLANNING_HORIZON_S = 20.0
 """A lane's base index needs links for this long, which leaves time to move its streams."""
+MAX_STARVED_HOST_COUNT = 2
+"""With more in a cell, the whole fleet is short of CPU time, and pauses cost less than further losses."""
 RECOVERY_S = 15.0
 """The failovers and copies after a host's loss load the other hosts for about this long."""
 REPORT_LIFETIME_S = 2.5 * LINK_REPORT_INTERVAL_S
@@ -70,8 +72,10 @@ class FleetView:
         self._regions = SilentRegions(contact_plan)
         self._interior: frozenset[int] = frozenset()
         self._starved: frozenset[int] = frozenset()
-        self._silence_times: dict[int, float] = {}
-        """When each result of get_silent became one."""
+        self._starved_relays: frozenset[int] = frozenset()
+        """The starved satellites that get no work, but do not count as lost."""
+        self._loss_times: dict[int, float] = {}
+        """When each silent or starved satellite became so."""
         self._is_stale = True
         self.refresh_links(now)
 
@@ -141,7 +145,7 @@ class FleetView:
         return bands
 
     def update_starvation(self, is_congested: bool) -> set[int]:
-        """Count a minority of starved satellites as lost. Return the bands for which that is a change.
+        """Take the work from a minority of starved hosts. Return the bands for which that is a change.
 
         One is added only while it is late and most hosts are not congested, so that those can take over. Nor
         is one added during the recovery from another's loss, whose load would pass from host to host.
@@ -150,19 +154,37 @@ class FleetView:
             (item for _, item in self._reports.values() if item.starvation), key=attrgetter("time")
         )
         hosts = {item.starvation.satellites: item.starvation.is_late for item in reports if item.starvation}
-        late = self.coordinates.keys() & chain(*filter(hosts.get, hosts))
-        starved, limit = self._starved.intersection(chain(*hosts)), MAX_STARVED_SHARE * self.members.size
-        self._silence_times = {key: self._silence_times.get(key, self._time) for key in self.get_silent()}
-        recent = {key for key, time in self._silence_times.items() if self._time < time + RECOVERY_S}
-        if len(late) >= limit:
-            starved = frozenset()
-        elif (
-            not is_congested and len(starved | late) < limit and 2 * len(recent - late) < len(late - starved)
-        ):
-            starved |= late
-        bands, self._starved = self._get_bands(starved ^ self._starved), starved
-        self._is_stale = self._is_stale or bool(bands)
-        return bands
+        late_hosts = [self.coordinates.keys() & host for host, is_late in hosts.items() if is_late]
+        previous, limit = self._starved | self._starved_relays, MAX_STARVED_SHARE * self.members.size
+        kept = previous.intersection(chain(*hosts)) if sum(map(len, late_hosts)) < limit else frozenset()
+        self._starved, self._starved_relays = self._starved & kept, self._starved_relays & kept
+        self._is_stale = self._is_stale or kept != previous
+        self._loss_times = {key: self._loss_times.get(key, self._time) for key in self.get_silent() | kept}
+        host_count = sum(is_late or not kept.isdisjoint(host) for host, is_late in hosts.items())
+        if not is_congested and host_count <= MAX_STARVED_HOST_COUNT and len(kept.union(*late_hosts)) < limit:
+            for host in late_hosts:
+                self._add_starved_host(frozenset(host - kept))
+        return self._get_bands(previous ^ (self._starved | self._starved_relays))
+
+    def _add_starved_host(self, host: frozenset[int]) -> None:
+        """It counts as lost, unless the shell would then fall apart between it and another lost region."""
+        times = [time for key, time in self._loss_times.items() if key not in host]
+        if 2 * sum(self._time < time + RECOVERY_S for time in times) >= len(host):
+            return
+        if 2 * len(times) >= len(host) and 2 * self._count_cut_off_by(host) >= len(host):
+            self._starved_relays |= host
+        else:
+            self._starved |= host
+        self._loss_times |= dict.fromkeys(host, self._time)
+        self._is_stale = True
+
+    def _count_cut_off_by(self, satellites: frozenset[int]) -> int:
+        """Return how many others leave the shell's largest component with satellites."""
+        sizes = []
+        for removed in (self.get_silent() - satellites, self.get_silent() | satellites):
+            links = self._contact_plan.links[self._remove_links(self._link_delays, removed) < np.inf]
+            sizes.append(int(np.bincount(label_components(links, self.satellite_count)).max()))
+        return sizes[0] - sizes[1] - len(satellites)
 
     def record_dead_satellites(self, satellites: frozenset[int]) -> None:
         """Those of the other cells take effect with the next record_foreign_silences."""
@@ -307,6 +329,7 @@ class FleetView:
         self._is_usable = self._is_owned.copy()
         avoided = lost.union(self._suspect_times, self._drained_nodes, np.flatnonzero(is_cut_off).tolist())
         avoided = avoided.union(key for key, (_, report) in self._reports.items() if report.lacks_weights)
+        avoided |= self._starved_relays
         self._is_usable[[key for key in avoided if key in self.coordinates]] = False
         if len(self._border) and is_cut_off.any():
             # A satellite with a route to the border is useless to the cell, but its rows can still be read.

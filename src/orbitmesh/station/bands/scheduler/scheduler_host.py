@@ -15,6 +15,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements, Reach, StationRequirements
+from orbitmesh.protocol.timeouts import GROUND_PAUSE_SHARE
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.preemption import StreamCounts
 from orbitmesh.station.bands.requirement_changes import RequirementDecoder
@@ -48,7 +49,8 @@ _logger = logging.getLogger(__name__)
 
 def get_batch_delay(environment: Environment, cell_count: int) -> float:
     """Return how long changes are collected before they are reported, or before they are scheduled."""
-    return BATCH_DELAY_S * min(cell_count, MAX_BATCH_FACTOR) + LATENESS_FACTOR * environment.lateness_s
+    host_delay_s = LATENESS_FACTOR * environment.lateness_s + GROUND_PAUSE_SHARE * environment.pause_s
+    return BATCH_DELAY_S * min(cell_count, MAX_BATCH_FACTOR) + host_delay_s
 
 
 class SchedulerHost:

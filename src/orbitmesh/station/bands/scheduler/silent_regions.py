@@ -14,6 +14,12 @@ REPORT_TIMEOUT_S = 1.5
 """Within this time of a silence, an OutageNotice has tried all its links, and each other end has reported."""
 
 
+def label_components(links: IntArray, satellite_count: int) -> np.ndarray:
+    """Return each satellite's connected component. links has one pair of satellites in each row."""
+    graph = coo_array((np.ones(len(links)), (links[:, 0], links[:, 1])), shape=(satellite_count,) * 2)
+    return connected_components(graph, directed=False)[1]
+
+
 class SilentRegions:
     """A component of the shell is lost if it borders a silent satellite, and none of its satellites says so.
 
@@ -74,8 +80,6 @@ class SilentRegions:
 
     def _find_enclosed(self, links: IntArray, border: list[int], reporters: list[int]) -> np.ndarray:
         """Return whether each satellite's component has one of border, and is not known to be live."""
-        shape = (self._satellite_count,) * 2
-        graph = coo_array((np.ones(len(links)), (links[:, 0], links[:, 1])), shape=shape)
-        labels = connected_components(graph, directed=False)[1]
+        labels = label_components(links, self._satellite_count)
         live_labels = [*labels[reporters], np.bincount(labels).argmax()]
         return np.isin(labels, np.setdiff1d(labels[border], live_labels))
