@@ -121,10 +121,11 @@ def test_copy_repeats_no_request_while_replies_wait_for_the_host(
     tiny_model, monkeypatch, reply_delay_s, is_repeated
 ):
     cluster = start_mesh(tiny_model, None, *BANDS)
-    for satellite in cluster.nodes.satellites:
-        cluster._environments[satellite].reply_delay_s = reply_delay_s
     filter_messages(monkeypatch, lambda _network, _destination, message: not isinstance(message, RowsReply))
     requests = record_messages(monkeypatch, RowsRequest)
     open_stream(cluster, create_token_ids(20), 5)
+    cluster.wait_until(lambda: requests, 5)
+    for satellite in cluster.nodes.satellites:
+        cluster._environments[satellite].reply_delay_s = reply_delay_s
     cluster.run_for(4.5)
-    assert requests and any(part.is_probe for item in requests for part in item.ranges) == is_repeated
+    assert any(part.is_probe for item in requests for part in item.ranges) == is_repeated
