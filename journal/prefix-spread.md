@@ -76,3 +76,14 @@ With 9 users of 768 rows on `small` and 8 seeds (**simulated**), the most rows s
 
 Does the spread by use help 400 sessions of one key behind 1,500 private tokens on `lumara`? `strip` is too small to show the bug, and its simulation was slightly worse with the spread. One machine of 32 cores is the smallest that runs it without being late.
 The same machine then repeats [the audit with a killed host](bugs/recovery-starts-again.md), which no simulation finishes in time.
+
+**Result,** on real processes at c2a3b623 (one run of 280 s, seed 7201, 0.2 cores of steal, p99 lateness 4.5 ms). All 125,997 tokens equalled the reference.
+
+| | 7519c25f, on 19 machines | With the spread by use |
+| --- | --- | --- |
+| Refusals | 85 | 8, all in the first 40 s, while the prefix was first computed |
+| Between tokens, p50 / p99 | 572 / 713 ms | 568 / 617 ms |
+| First token, p50 / p99 | 6.1 / 24 s | 4.0 / 16 s |
+| Tokens/s | 558 | 558 |
+
+The columns come from different machines, and the first was host-limited, so the difference is not the spread's alone. The same machine was not run without it.

@@ -34,12 +34,12 @@ Both runs were stopped before their end, so their tokens were not verified and t
 | Refusals by 60 s, and by 80 s | 17, 19 | 17, 25 |
 
 The streams' own copies had by then brought the prefix to nearly all 128 satellites, which takes 3.1 million rows (calculated). The refusals were not examined.
-So the tests show that the copies end, and nothing yet shows that the overload does.
+[At full size](../prefix-spread.md#the-question-for-a-machine-of-its-own), one run had no refusal once the prefix was computed, and an ITL of 617 ms at p99.
 
 **Cost.** One key can take that quarter of every satellite's cache from the other cached rows, and the first prefix in use keeps it. Public prefixes take precedence. A first spread on `lumara` copies 25 million rows beside the traffic.
 
 **Open.** The rows beyond the share, 1,900 on `lumara`, are still copied by each stream. So is the whole prefix until its spread has arrived, which takes about a minute there.
-A burst behind a prefix with one earlier use, as in [`shared-prompt`](shared-prompt-burst.md), therefore gains nothing. The full-size workload was not run with this fix.
+A burst behind a prefix with one earlier use, as in [`shared-prompt`](shared-prompt-burst.md), therefore gains nothing.
 
 **Tests.** `test_streams_of_a_private_prefix_in_constant_use_copy_only_their_own_rows`, `test_private_prefix_is_spread_once_for_its_key_alone_and_only_while_in_use` and `test_prefixes_in_use_share_one_limit`
 in `tests/bands/test_prefix_spread.py`. `test_prefix_in_use_above_the_memory_share_is_not_copied_by_each_stream` is an expected failure.
