@@ -93,7 +93,7 @@ def test_late_satellites_slow_the_prompts_of_a_band(tiny_model):
     assert first_token_delays[1] > 2 * first_token_delays[0]
 
 
-def count_refused_prompts(checkpoint, lateness_s, late_s, calm_s):
+def open_prompt_burst(checkpoint, lateness_s, late_s, calm_s):
     """The prompts start in time on boards that are on time, and not all of them do on late ones."""
     cluster = start_mesh(checkpoint, None, *BANDS)
     open_stream(cluster, create_token_ids(2), 1500, return_trace=False).wait_for_tokens(1)
@@ -104,8 +104,16 @@ def count_refused_prompts(checkpoint, lateness_s, late_s, calm_s):
         cluster.run_for(calm_s)
     prompts = [open_stream(cluster, create_token_ids(750, seed), 1) for seed in range(16)]
     cluster.wait_until(lambda: all(stream.stream_id or stream.error for stream in prompts), 10)
+    return prompts
+
+
+def count_refused_prompts(prompts):
+    """Some prompts must be admitted, and each of those must finish without an error."""
+    for stream in prompts:
+        stream.wait_for_end()
     refused = [stream for stream in prompts if stream.error]
     assert all(stream.error.code == "overloaded" and not stream.stream_id for stream in refused)
+    assert len(refused) < len(prompts)
     return len(refused)
 
 
@@ -119,7 +127,8 @@ def count_refused_prompts(checkpoint, lateness_s, late_s, calm_s):
     ],
 )
 def test_prefill_backlog_counts_lasting_lateness(tiny_model, lateness_s, late_s, calm_s, has_refusal):
-    assert bool(count_refused_prompts(tiny_model, lateness_s, late_s, calm_s)) == has_refusal
+    prompts = open_prompt_burst(tiny_model, lateness_s, late_s, calm_s)
+    assert bool(count_refused_prompts(prompts)) == has_refusal
 
 
 def test_prefill_backlog_counts_lateness_through_a_short_calm(tiny_model, monkeypatch):
@@ -130,9 +139,10 @@ def test_prefill_backlog_counts_lateness_through_a_short_calm(tiny_model, monkey
         slowdowns.append(admission._slowdown)
 
     monkeypatch.setattr(SlotAdmission, "update_offer", record_slowdown)
-    assert count_refused_prompts(tiny_model, 0.012, 60, 2)
+    prompts = open_prompt_burst(tiny_model, 0.012, 60, 2)
     # An average over 30 updates, after 58 late ones and at most 6 on time.
     assert slowdowns[-1] >= 0.012 / SLOWDOWN_LATENESS_S * (1 - (29 / 30) ** 58) * (29 / 30) ** 6
+    assert count_refused_prompts(prompts)
 
 
 def test_resume_that_a_late_station_reads_is_refused_within_ten_seconds(tiny_model):

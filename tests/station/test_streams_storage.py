@@ -34,7 +34,9 @@ def flip_bit(value, index):
     return (int.from_bytes(value) ^ (1 << index)).to_bytes(len(value))
 
 
-@pytest.mark.parametrize("entry", ["/request", "/status", "/tokens/00000001", "/packs/", "idempotency/"])
+@pytest.mark.parametrize(
+    "entry", ["/request", "/status", "/tokens/00000001", "/packs/", "idempotency/", "/copy"]
+)
 def test_every_flipped_bit_is_detected(entry, caplog, request):
     if "tokens" in entry:
         request.getfixturevalue("no_packs")
@@ -44,7 +46,10 @@ def test_every_flipped_bit_is_detected(entry, caplog, request):
     station.create_stream(KEYED_REQUEST)
     cluster.run_for(2)
     entries = cluster.read_values("").items()
-    ((key, value),) = [(key, value) for key, value in entries if entry in key and not key.endswith("/copy")]
+    is_copy = entry == "/copy"
+    ((key, value),) = [item for item in entries if entry in item[0] and item[0].endswith("/copy") == is_copy]
+    if is_copy:  # The copy is read only if the original entry is absent.
+        cluster.store.execute([Transaction(delete_prefixes=(key.removesuffix("/copy"),))])
     for index in range(8 * len(value)):
         cluster.store.execute([Transaction(writes={key: flip_bit(value, index)})])
         client = station.create_stream(KEYED_REQUEST)
