@@ -401,3 +401,22 @@ Three failed, for the reasons given above, and none through a defect of the prod
 | `lowest_output_share` ends at the next fault (a3a53ef4) | The former figure was wrong: it charged a kill's loss to the earlier pause. **It is weaker in one respect,** which no test restores. Each fault is compared with the minute before it, so two lasting losses of 15% now both pass the limit of 80% in `benchmarks.lost_host` |
 | The audit's other changes | The schedule and the distributions of `short` are unchanged, but a seed draws other chats and the sessions have API keys. A fault now ends later by the duration of its admin request, and broken connections are excused until the killed processes have exited. Survivors still fail `process_exit`. A start may take 300 s instead of 180, which no promise limits. The summary status still lists every stopped node. `continuation` omits `flex` streams, which it never had |
 | The rest | New cases, new fields in records, and two expected failures that now pass |
+
+## Review of the changes from 7519c25f to 5673486b
+
+By a reviewer who wrote none of the changes. It covers the tests that 7519c25f had. Verdicts without "run" come from reading.
+
+| Change | Verdict |
+| --- | --- |
+| `test_prefill_backlog_*` (81c5ee21) | The rule was replaced: excess long prompts are refused, instead of a later short one. They were also **weaker, and are restored:** they passed if every prompt was refused, or an admitted one failed later. Now each admitted prompt must finish (run: 6 of 16 are admitted on late hosts). The five cases take 173 s, interpreted |
+| `test_every_flipped_bit_is_detected` | **It skipped the new copy of an idempotency key.** A case now flips each of its bits (run) |
+| `test_cluster_survives_the_drain_and_...` (783c7f86) | **Still weaker.** It was loosened after two failures on a slow host. If a satellite's epochs have changed, its block count need only not fall, so the repair's blocks can hide missing ones. The former equality was not rerun |
+| The refusal of `multipleOf: 2**30` (9b0961f4, be263d5d) | That schema now compiles, so the case has bounds. **Still weaker:** it accepts either error message, because two limits race. `patternProperties` still requires the CPU limit's message |
+| `test_station_that_cannot_serve_preempts_nothing` is deleted | Its argument is gone, and victims end only after a start, which needs `is_ready`. **Still weaker:** tests cover a request that gets no slot, but no unit test covers a station that is not ready |
+| `test_requests_that_never_fit_...` | Stricter on victims: none instead of at most 10. **The third key's limit grew from 0.1 to 0.6 s,** and 0.1 s fails (run). It formerly got a slot that was freed in vain, and now must preempt |
+| `SlotMesh`, and two tests of `flex` | Replaced rule. The fake now chooses victims with the real search, so `test_preemption.py` covers the product's callers. The first `flex` stream ends one request later. 2 remain instead of 10, but 7519c25f keeps only 1 if the requests come 1 s later (run) |
+| `test_long_prompts_close_their_key_...` | Replaced rule: each prompt is judged, and the key stays open. The former case of 17 fails (run). `test_prompt_waits.py` bounds the admitted count |
+| `test_priorities.py`, and the detector's tests in `test_slow_hosts.py` | Replaced rules, in `tests/runtime/test_cpu_shortage.py`. **The guard against false starvation is narrower:** waits of 5 ms, or 7% of the satellites late, instead of 40 ms, or 45% of the events. The former values now starve a host, as does 8% for 1 s (run, with satellites for events). Hold times allow 1 s either way, and no case restarts a satellite of low priority |
+| `fault_simulation.py`, `host_cpus.py` | Stricter: a slow host is added, and other draws and limits are unchanged. It takes effect only at the next `run_until`, up to 1 s late: two faults of 2 s lasted 1.7 and 1.05 s (run) |
+| Control tokens in replies, POSIX classes, epochs after a restore, a batch's storage limit | Replaced rules, with tests of the new ones. The epoch follows the clock, so it has a range, and a test of four restores requires the order |
+| The rest, and `benchmarks` | As strict or stricter: signatures, mocks, added cases, and removed expected failures. No existing file of `audit` changed |
