@@ -157,6 +157,8 @@ def test_each_valid_number_can_be_written_and_each_reply_is_valid(tiny_model, se
         ({"type": ["number", "string"], "minimum": 1, "maxLength": 1}, '1.50 "a"', '0.50 "ab" null'),
         ({"enum": [0.1, 0.105, "a", True]}, '0.10 1e-1 "a" true', "0.11 1 false"),
         ({"allOf": [{"multipleOf": 0.4}, {"multipleOf": 0.6}]}, "1.20 6", "0.4 0.6"),
+        ({"minimum": 4096, "maximum": 2**32, "multipleOf": 4096}, f"4096 8192.0 {2**32}", "0 4097 8192.5"),
+        ({"minimum": 1 - 2**31, "maximum": 2**31, "multipleOf": 8192}, f"-8192 {2**31}", f"4096 {-(2**31)}"),
         ({"oneOf": [{"type": "null"}, {"type": "number", "exclusiveMaximum": 1}]}, "null 0.10", "1"),
     ],
 )
@@ -194,6 +196,12 @@ def test_forbidden_token_ends_a_valid_number(tiny_model, schema, text, expected)
 def test_integer_with_a_fractional_mantissa_keeps_its_value(tiny_model):
     schema = {"type": "array", "items": {"type": "integer"}}
     assert json.loads(write_reply(tiny_model, schema, "[2.5e6]")) == [2_500_000]
+
+
+@pytest.mark.xfail(strict=True, raises=GrammarError, reason="The first digit's mask exceeds MAX_STEP_FUEL.")
+def test_large_step_within_bounds_can_be_written(tiny_model):
+    schema = {"type": "integer", "minimum": 1, "maximum": 2**31 - 1, "multipleOf": 2**16}
+    assert Writer(tiny_model, schema).accepts_text(str(12 * 2**16))
 
 
 def test_many_different_ranges_compile_within_the_limit(tiny_model):

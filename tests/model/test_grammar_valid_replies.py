@@ -163,6 +163,30 @@ def test_array_of_objects_keeps_its_bounds(tiny_model, bounds, expected_counts):
     ] == expected_counts
 
 
+@pytest.mark.parametrize("count", [2**31 - 1, 2**31, 2**53 - 1])
+@pytest.mark.parametrize(
+    ("schema", "keyword", "text"),
+    [
+        ({"type": "array", "items": {"type": "integer"}}, "maxItems", "[1, 2, 3]"),
+        ({"type": "object"}, "maxProperties", '{"a": 1, "b": 2}'),
+    ],
+)
+def test_maximum_count_beyond_int32_is_served(tiny_model, schema, keyword, text, count):
+    assert is_accepted(tiny_model, create_json_grammar(schema | {keyword: count}), text)
+
+
+def test_maximum_length_just_beyond_int32_is_served(tiny_model):
+    assert is_accepted(tiny_model, create_json_grammar({"type": "string", "maxLength": 2**31}), '"abc"')
+
+
+@pytest.mark.parametrize("fields", [{}, {"required": ["a"]}, {"required": True}])
+def test_boolean_required_of_a_property_is_enforced(tiny_model, fields):
+    properties = {"a": {"type": "string", "required": True}, "required": {"required": False}}
+    grammar = create_json_grammar({"type": "object", "properties": properties} | fields)
+    texts = ['{"a": "x"}', '{"a": "x", "required": 1}', "{}", '{"required": 1}', '{"a": 1}']
+    assert [text for text in texts if is_accepted(tiny_model, grammar, text)] == texts[:2]
+
+
 @pytest.mark.parametrize(
     "schema", [OBJECT | {"not": {"required": ["a"]}}, {"oneOf": [OBJECT, OBJECT]}], ids=["not", "oneOf"]
 )
@@ -255,7 +279,8 @@ def test_bounded_string_outlasts_the_cached_states_of_the_lexer(tiny_model, monk
         assert np.array_equal(matcher.compute_mask(prefix), expected_matcher.compute_mask(prefix))
 
 
-def test_replay_of_a_long_string_outlasts_the_fuel_of_the_lexer(tiny_model):
+def test_replay_of_a_long_string_outlasts_the_fuel_of_the_lexer(tiny_model, monkeypatch):
+    monkeypatch.setattr(grammar_module, "MAX_INITIAL_FUEL", LLParserLimits().initial_lexer_fuel)
     length = LLParserLimits().initial_lexer_fuel // 8
     matcher = create_matcher(tiny_model, create_json_grammar({"type": "string", "maxLength": length}))
     token_ids = tiny_model.tokenizer.encode_text('"' + "the " * (length // 4), False)

@@ -54,3 +54,18 @@ def test_repeat_returns_the_saved_stream_under_a_lower_context_limit(tiny_model,
     assert (first.status_code, repeat.status_code) == (200, 200)
     assert other.json()["error"]["code"] == "context_length_exceeded"
     assert repeat.json() == first.json()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A chat's schema is checked before its key.")
+def test_repeat_returns_the_saved_stream_of_a_schema_that_is_now_refused(tiny_model, monkeypatch):
+    body = {
+        "messages": [{"role": "user", "content": "Answer in JSON."}],
+        "response_format": {"type": "json_schema", "json_schema": {"name": "a", "schema": {"const": 1}}},
+        "max_tokens": 1,
+    }
+    options = {"json": body, "headers": {"Idempotency-Key": "key"}}
+    with serve_stream_cluster(tiny_model) as stations:
+        first = stations[0].client.post("/v1/chat/completions", **options).raise_for_status()
+        monkeypatch.setattr("orbitmesh.model.grammar.grammar.MAX_SCHEMA_BYTES", 0)
+        repeat = stations[1].client.post("/v1/chat/completions", **options)
+    assert repeat.json() == first.json()

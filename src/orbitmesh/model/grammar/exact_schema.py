@@ -95,7 +95,7 @@ def narrow_schema(
     if not isinstance(schema, dict):
         return schema
     result: dict[str, Any] = {}
-    schema = _convert_exclusive_flags(schema)
+    schema = _convert_required_flags(_convert_exclusive_flags(schema))
     for key, value in schema.items():
         if problem := _find_problem(schema, key, guard, draft):
             problems.append(problem)
@@ -188,6 +188,19 @@ def _convert_exclusive_flags(schema: dict[str, Any]) -> dict[str, Any]:
     }
 
 
+def _convert_required_flags(schema: dict[str, Any]) -> dict[str, Any]:
+    """Replace draft 3's boolean required, which a property's own schema has, with the object's list."""
+    result = {key: value for key, value in schema.items() if key != "required" or not isinstance(value, bool)}
+    properties, required = schema.get("properties"), result.get("required", [])
+    if isinstance(properties, dict) and isinstance(required, list):
+        names = [
+            key for key, item in properties.items() if isinstance(item, dict) and item.get("required") is True
+        ]
+        if names:
+            result["required"] = [*required, *(name for name in names if name not in required)]
+    return result
+
+
 def choose_alias_guard(schema: Any) -> AliasGuard:
     """Without Unicode escapes, llguidance silently omits the characters of _CONTROL_CLASS from a literal."""
     if not allows_key_aliases(schema):
@@ -239,7 +252,7 @@ def _find_problem(schema: dict[str, Any], key: str, guard: AliasGuard, draft: in
     value = schema[key]
     if draft < _FIRST_DRAFT_BY_KEYWORD.get(key, draft):
         return f"$schema names a draft that has no keyword {key}; remove one of them"
-    if (draft <= 3 and key in _DRAFT_3_KEYWORDS) or (key == "required" and isinstance(value, bool)):
+    if draft <= 3 and key in _DRAFT_3_KEYWORDS:
         return f"{key} has the form of draft 3, which is not implemented; use a later draft"
     if key == "prefixItems" and isinstance(schema.get("items"), list):
         return "prefixItems and a list in items both describe the first items; remove one of them"

@@ -50,6 +50,8 @@ MAX_SCHEMA_DEPTH = 24
 """Nested JSON objects and arrays in the text of one schema."""
 MAX_CACHED_STATE_COUNT = 50_000
 """The lexer's states, besides one for each byte that a matcher has replayed."""
+MAX_INITIAL_FUEL = 10_000_000
+"""The lexer's work before the first mask. The default is a tenth, which a multipleOf of 8192 can exceed."""
 MAX_STEP_FUEL = 2_000_000
 """The lexer's work for one mask. The default is a tenth, which a large multipleOf within bounds exceeds."""
 
@@ -215,7 +217,7 @@ class GrammarMatcher:
         defaults = LLParserLimits()
         byte_count = sum(len(self._tokenizer.get_token_bytes(int(token_id))) for token_id in token_ids)
         limits = LLParserLimits(
-            initial_lexer_fuel=defaults.initial_lexer_fuel + defaults.step_lexer_fuel * len(token_ids),
+            initial_lexer_fuel=MAX_INITIAL_FUEL + defaults.step_lexer_fuel * len(token_ids),
             step_lexer_fuel=MAX_STEP_FUEL,
             max_lexer_states=MAX_CACHED_STATE_COUNT + byte_count,
             max_grammar_size=50_000,

@@ -33,6 +33,7 @@ MAX_STEP_COEFFICIENT = 10_000
 
 _ANY_NUMBER = r"/-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?/"
 _ZERO = r"0(\.0+)?([eE][+-]?[0-9]{1,3})?"
+_ZERO_FRACTION = r"/(\.0+)?/"
 _MANTISSA_ORDERS = range(-1, 3)
 """From 0.5e2 to 500e-1."""
 _MANTISSA_DIGIT_COUNT = 16
@@ -113,8 +114,10 @@ class NumberRules:
 
     def _add_magnitudes(self, magnitudes: _NumberSet, has_exponent: bool) -> str:
         (low, high, step), is_integer = magnitudes, self._is_integer
+        plain = self._render_plain(magnitudes)
+        if not has_exponent:
+            return self._add_terminal(plain)
         segments = list_segments(low or Fraction(is_integer), high)
-        plain = self._add_terminal(f"/{'|'.join(render_segment(item, is_integer) for item in segments)}/")
         # A mantissa outside the range needs its exponent, so only that of scientific notation may lie there.
         orders = [
             order
@@ -123,11 +126,27 @@ class NumberRules:
             or (max(low or 0, is_integer) <= Fraction(10) ** order <= (high or math.inf) / 10)
         ]
         scaled = " | ".join(filter(None, (self._add_scaled(*pair) for pair in product(segments, orders))))
-        if step and not (is_integer and step == 1):
-            plain += f" & {self._add_multiples(step)}"
+        if step and not is_integer:
             multiples = self._add_scaled_multiples(step)
             scaled = scaled and multiples and f"({scaled}) & {multiples}"
-        return self._add_terminal(f"{plain} | {scaled}" if scaled and has_exponent else plain)
+        return self._add_terminal(f"{plain} | {scaled}" if scaled else plain)
+
+    def _render_plain(self, magnitudes: _NumberSet) -> str:
+        """Match magnitudes without an exponent. Each digit in an intersection costs lexer fuel."""
+        low, high, step = magnitudes
+        if not step:
+            return self._add_range(low or Fraction(0), high, False)
+        low, high = math.ceil((low or step) / step) * step, high and high // step * step
+        if step.denominator > 1:
+            return f"{self._add_range(low, high, False)} & {self._add_multiples(step)}"
+        integers = self._add_range(low, high, True)
+        if step > 1:
+            integers = f"({integers} & {self._add_step(*_split_step(step))})"
+        return integers if self._is_integer else f"{integers} {_ZERO_FRACTION}"
+
+    def _add_range(self, low: Fraction, high: Fraction | None, is_integer: bool) -> str:
+        patterns = (render_segment(segment, is_integer) for segment in list_segments(low, high))
+        return self._add_terminal(f"/{'|'.join(patterns)}/")
 
     def _add_scaled(self, segment: Segment, order: int) -> str | None:
         """Match the numbers of segment whose mantissa has that order."""
@@ -157,16 +176,19 @@ class NumberRules:
 
     def _add_multiples(self, step: Fraction) -> str:
         """llguidance can require all of a step's decimal places, so each count of them has its own step."""
-        alternatives = []
-        for coefficient, exponent in _list_coarser_steps(step):
-            schema = {"type": "number", "multipleOf": _find_library_step(coefficient, min(exponent, 0))}
-            multiples = self._add_terminal(f"%regex {json.dumps(schema)}")
-            alternatives.append(
-                rf"{multiples} /0{{{exponent}}}(\.0+)?/"
-                if exponent >= 0
-                else rf"({multiples} & /[0-9]+\.[0-9]+/) /0*/"
-            )
+        alternatives = [
+            f"{self._add_step(coefficient, exponent)} {_ZERO_FRACTION}"
+            if exponent >= 0
+            else rf"({self._add_step(coefficient, exponent)} & /[0-9]+\.[0-9]+/) /0*/"
+            for coefficient, exponent in _list_coarser_steps(step)
+        ]
         return self._add_terminal(" | ".join(alternatives))
+
+    def _add_step(self, coefficient: int, exponent: int) -> str:
+        """Match the multiples of coefficient * 10 ** exponent, as llguidance spells them."""
+        schema = {"type": "number", "multipleOf": _find_library_step(coefficient, min(exponent, 0))}
+        multiples = self._add_terminal(f"%regex {json.dumps(schema)}")
+        return self._add_terminal(f"{multiples} /0{{{exponent}}}/") if exponent > 0 else multiples
 
 
 def _intersect_schemas(schemas: Sequence[dict[str, Any]], is_integer: bool) -> _NumberSet:

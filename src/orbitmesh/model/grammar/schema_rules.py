@@ -32,7 +32,12 @@ from orbitmesh.model.grammar.schema_values import (
     list_types,
     may_have_value,
 )
-from orbitmesh.model.grammar.string_rules import CHARACTER_RULE, render_escaped_literals, render_free_string
+from orbitmesh.model.grammar.string_rules import (
+    CHARACTER_RULE,
+    MAX_REPETITION_COUNT,
+    render_escaped_literals,
+    render_free_string,
+)
 
 FALLBACK_TOKEN = "<orbitmesh_fallback>"
 """A special token that only the matcher has. Its id follows the model's, and no reply contains it."""
@@ -467,7 +472,10 @@ def _intersect_counts(schemas: list[dict[str, Any]], noun: str, offset: int = 0)
     max_count = min((schema[f"max{noun}"] for schema in schemas if f"max{noun}" in schema), default=None)
     if max_count is not None and max_count < min_count:
         raise _NoValueError
-    return min_count - offset, None if max_count is None else max_count - offset
+    return (
+        min_count - offset,
+        None if max_count is None or max_count > MAX_REPETITION_COUNT else max_count - offset,
+    )
 
 
 def _is_expandable(schema: dict[str, Any]) -> bool:

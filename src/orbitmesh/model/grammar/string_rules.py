@@ -9,7 +9,8 @@ CHARACTER_RULE = (
     r"|u[dD][89abAB][0-9a-fA-F]{2}\\u[dD][c-fC-F][0-9a-fA-F]{2})/"
 )
 """A surrogate occurs only in a pair, which counts as one character."""
-_MAX_LENGTH = 2**31
+MAX_REPETITION_COUNT = 2**31 - 2
+"""Lark's counts are int32, whose maximum means no bound. No reply has that many characters."""
 
 
 def render_free_string(schemas: Sequence[dict[str, Any]]) -> str | None:
@@ -21,7 +22,7 @@ def render_free_string(schemas: Sequence[dict[str, Any]]) -> str | None:
         [schema[key] for schema in schemas if key in schema] for key in ("minLength", "maxLength")
     )
     if any(schema.keys() & {"pattern", "format", "const", "enum"} for schema in schemas) or not all(
-        type(length) is int and 0 <= length <= _MAX_LENGTH for length in min_lengths + max_lengths
+        type(length) is int and 0 <= length <= MAX_REPETITION_COUNT for length in min_lengths + max_lengths
     ):
         return None
     min_length, max_length = max(min_lengths, default=0), min(max_lengths, default=None)
