@@ -38,3 +38,13 @@ With an assistant's message between the results b and a, they stayed reversed.
 Among results with the same id, or with unknown ones, their order is the only information.
 
 **Tests.** Three new cases of `test_results_answer_the_calls_with_their_id_and_otherwise_the_rest`, which replaces the first test above, and `test_call_without_a_result_takes_no_other_result`.
+
+## An unanswered call took a later message's result
+
+**Found by** an independent tester of the fix above. After an unanswered `call_0`, the next reply's `call_0` and `call_1` had each other's results. So did two calls with one wrong id. 7519c25f rendered both correctly.
+
+**Cause.** A result answered the oldest pending call. The call that it belonged to then counted as unanswered, and moved behind the others.
+
+**Fix.** If there are more candidates than results, those of the latest messages are answered. **Not chosen.** If a call replaced every pending one with its id, one reply that is split into several messages would lose calls.
+
+**Test.** All 20 cases of `test_unanswered_call_takes_no_result_of_a_later_message` fail without the fix. **Rerun:** the tester's script exits 0.

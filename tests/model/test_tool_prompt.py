@@ -185,6 +185,23 @@ def test_results_in_several_groups_follow_the_order_of_their_calls(directory, co
 
 
 @pytest.mark.parametrize("kind", TEMPLATES)
+@pytest.mark.parametrize(
+    ("earlier_call_ids", "earlier_result_ids", "result_ids"),
+    [("c", "", "cd"), ("c", "", "dc"), ("ab", "a", "xd"), ("ab", "a", "dx"), ("a", "", "xd")],
+)
+def test_unanswered_call_takes_no_result_of_a_later_message(
+    directory, earlier_call_ids, earlier_result_ids, result_ids
+):
+    messages = [{"role": "user", "content": "red"}]
+    for prefix, call_ids, ids in [("old", earlier_call_ids, earlier_result_ids), ("new", "cd", result_ids)]:
+        calls = [{"id": item, "function": {"name": f"{prefix}-{item}", "arguments": {}}} for item in call_ids]
+        messages.append({"role": "assistant", "content": "", "tool_calls": calls})
+        messages += [{"role": "tool", "tool_call_id": item, "content": f"{prefix}-{item}"} for item in ids]
+    text = render_prompt(directory, messages, []).replace("new-x", "new-c")
+    assert "".join(re.findall(r"new-(\w)", text)) == "cdcd"
+
+
+@pytest.mark.parametrize("kind", TEMPLATES)
 def test_call_without_a_result_takes_no_other_result(directory):
     calls = [{"id": item, "function": {"name": f"call-{item}", "arguments": {}}} for item in "abc"]
     messages = [{"role": "user", "content": "red"}, {"role": "assistant", "content": "", "tool_calls": calls}]

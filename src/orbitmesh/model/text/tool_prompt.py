@@ -128,27 +128,36 @@ def _match_results(messages: Sequence[Message]) -> dict[int, _CallPosition]:
     Results with one id answer its calls in order. Those with an unknown id answer the turn's other calls.
     """
     call_by_result: dict[int, _CallPosition] = {}
-    pending_calls: dict[str | None, deque[_CallPosition]] = {}
+    pending_calls: dict[str | None, list[_CallPosition]] = {}
     turn_start = 0
     for is_result, indices in _group_messages(messages):
         if not is_result:
             for index in indices:
                 turn_start = index if messages[index]["role"] == "user" else turn_start
                 for rank, call in enumerate(messages[index].get("tool_calls", ())):
-                    positions = pending_calls.setdefault(call.get("id"), deque())
+                    positions = pending_calls.setdefault(call.get("id"), [])
                     # Some clients number their ids per turn or reply, so a call replaces an unanswered one.
                     if positions and positions[-1][0] < max(turn_start, indices[0]):
                         positions.clear()
                     positions.append((index, rank))
             continue
+        indices_by_id: defaultdict[str | None, list[int]] = defaultdict(list)
         for index in indices:
-            if positions := pending_calls.get(messages[index].get("tool_call_id"), deque()):
-                call_by_result[index] = positions.popleft()
+            indices_by_id[messages[index].get("tool_call_id")].append(index)
+        for call_id, result_indices in indices_by_id.items():
+            call_by_result |= _pop_latest_calls(pending_calls.get(call_id, []), result_indices)
         if unmatched_indices := [index for index in indices if index not in call_by_result]:
-            calls = sorted(call for call in chain(*pending_calls.values()) if call[0] >= turn_start)
-            call_by_result.update(zip(unmatched_indices, calls, strict=False))
+            calls = [call for call in chain(*pending_calls.values()) if call[0] >= turn_start]
+            call_by_result |= _pop_latest_calls(calls, unmatched_indices)
             pending_calls.clear()
     return call_by_result
+
+
+def _pop_latest_calls(calls: list[_CallPosition], result_indices: Sequence[int]) -> dict[int, _CallPosition]:
+    """Remove one of calls for each result. If calls has more, those of the earliest messages remain."""
+    calls.sort(key=lambda call: (call[0], -call[1]))
+    answered_calls = sorted(calls.pop() for _ in result_indices if calls)
+    return dict(zip(result_indices, answered_calls, strict=False))
 
 
 def _group_messages(messages: Sequence[Message]) -> list[tuple[bool, list[int]]]:
