@@ -24,3 +24,11 @@ Asking `/health` whether the station is alive does not work, because that reques
 **Cost.** Such a request loses its first 12 s. A second failover of a request with a body of 4 kB or more takes 27 s instead of 12.
 
 **Test.** `test_repeat_after_a_silence_has_time_for_its_upload`. **Rerun:** on real processes, 13 kB at 1,000 bytes/s took 14 s directly, and 26 s through the gateway.
+
+## That time outlasted the retry timeout
+
+**Found by** an independent tester of the fix above. With `--retry-timeout 30` and a paused station, a file of 200 kB got its 503 after 81 s, and after 49 s in 7519c25f.
+
+**Cause.** The time for the upload doubled without regard to the retry timeout. **Fix.** It ends with that timeout. **Cost.** A slow upload needs a retry timeout that covers it.
+
+**Test.** `test_upload_time_ends_with_the_retry_timeout` fails without the fix. The test above now has a retry timeout of 60 s instead of 1 s. **Rerun:** 54 s on real processes, and the tester's script exits 0.

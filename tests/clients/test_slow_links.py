@@ -75,7 +75,20 @@ def respond_after(delay_s):
 def test_repeat_after_a_silence_has_time_for_its_upload(monkeypatch):
     monkeypatch.setattr("orbitmesh.client.resumption.ADMISSION_TIMEOUT_S", 0.1)
     handlers = [web.post("/v1/completions", respond_after(1))]
-    assert relay_request(handlers, bytes(13_000), retry_timeout_s=1) == ("completed", ["silent"])
+    assert relay_request(handlers, bytes(13_000), retry_timeout_s=60) == ("completed", ["silent"])
+
+
+def test_upload_time_ends_with_the_retry_timeout(monkeypatch):
+    monkeypatch.setattr("orbitmesh.client.resumption.ADMISSION_TIMEOUT_S", 0.1)
+
+    async def send_late_response(request):
+        for _ in range(100):
+            if request.transport is not None:
+                await asyncio.sleep(0.1)
+        return web.json_response({"object": "file"})
+
+    handlers = [web.post("/v1/files", send_late_response)]
+    assert relay_request(handlers, bytes(13_000), "/v1/files", 0.5) == ("failed", ["silent", "silent"])
 
 
 def test_queued_request_learns_the_time_scale_from_health(monkeypatch):

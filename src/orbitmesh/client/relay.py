@@ -94,6 +94,8 @@ class RelayClient(ResumingClient):
         self._on_failure = on_failure
         self._on_key_verdict = on_key_verdict
         self._silence_count = 0
+        self._remaining_retry_s = retry_timeout_s
+        """At the start of the current attempt."""
         self._probe: Cancellable | None = None
         self._response_headers: dict[str, str] = {}
         self._resume_path = request.path
@@ -118,6 +120,7 @@ class RelayClient(ResumingClient):
         has_untried_station = self._failure_count + 1 < self._http.station_count
         if has_untried_station and ending.code not in STATUS_BY_CODE:
             delay_s = 0.0  # A proxy's Retry-After says nothing about another station.
+        self._remaining_retry_s = max(self._policy.timeout_s - elapsed_s - delay_s, 0.0)
         super().handle_end(replace(ending, retry_after_s=delay_s))
 
     def _get_gap_timeout(self) -> float:
@@ -129,6 +132,7 @@ class RelayClient(ResumingClient):
         if self._stream_path == "/v1/files":  # A station limits only the time for each page of a file.
             upload_s *= 2 ** (self._silence_count - 1)
         upload_s = min(upload_s, len(self._request.body) / MIN_UPLOAD_BYTES_PER_S) / self._http.time_scale
+        upload_s = min(upload_s, self._remaining_retry_s)
         return super()._get_admission_timeout() * (self._http.slowdown or 1) + upload_s
 
     def _probe_time_scale(self) -> None:
