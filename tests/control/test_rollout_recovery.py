@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.protocol.drains import DRAINS_KEY
 from orbitmesh.protocol.lane_records import COPY_PREFIX
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY
@@ -86,3 +87,16 @@ def test_deploy_during_a_reversal_records_the_new_source(tiny_model, next_model)
     cluster.cancel_rollout()
     cluster.deploy_model(dataclasses.replace(next_model, directory=Path("/moved")))
     assert cluster.get_status()["models"][-1]["source"] == "/moved"
+
+
+@pytest.mark.xfail(strict=True, reason="only a lane in the phase serving is repaired")
+def test_emptying_lane_of_the_outgoing_model_is_repaired(tiny_model, next_model):
+    cluster = start_control_plane(tiny_model)
+    cluster.deployment.epochs_in_use[cluster.nodes.stations[0]].add((1, 1))
+    cluster.deploy_model(next_model)
+    cluster.wait_for_phase("emptying", 60, lane=1)
+    satellite = cluster.initial_plan[1].stages[0].members[0]
+    cluster.inject("kill", [satellite])
+    cluster.run_for(90)
+    plan = cluster.get_record(1).plan
+    assert plan.model == FIRST_MODEL and satellite not in plan.satellite_blocks

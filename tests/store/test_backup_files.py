@@ -3,7 +3,9 @@
 import os
 import subprocess
 import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -68,6 +70,23 @@ def test_pipe_receives_a_whole_backup_or_nothing(tmp_path):
         with create_output_file(path) as file:
             file.write(b"whole")
         assert received.result(60) == b"whole"
+
+
+@pytest.mark.parametrize("create_file", [tempfile.NamedTemporaryFile, tempfile.TemporaryFile])
+def test_descriptor_receives_a_whole_backup_after_its_earlier_content(tmp_path, create_file):
+    with create_file(dir=tmp_path, buffering=0) as output:
+        output.write(b"earlier ")
+        os.fchmod(output.fileno(), 0o644)
+        (link := tmp_path / "stdout").symlink_to(f"/proc/self/fd/{output.fileno()}")
+        with pytest.raises(EOFError), create_output_file(link) as file:
+            file.write(b"part")
+            raise EOFError
+        for path in (link, Path(f"/dev/fd/{output.fileno()}")):
+            check_backup_path(path, tmp_path / "state")
+            with create_output_file(path) as file:
+                file.write(b"whole")
+        output.seek(0)
+        assert (output.read(), link.stat().st_mode & 0o777) == (b"earlier wholewhole", 0o600)
 
 
 def test_backup_refuses_a_directory_a_loop_of_links_and_a_file_of_the_store(tmp_path):

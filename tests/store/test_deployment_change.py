@@ -6,6 +6,7 @@ import dataclasses
 import msgspec
 import pytest
 
+from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.protocol.drains import DRAINS_KEY, decode_drain_record
 from orbitmesh.protocol.lane_records import (
@@ -21,7 +22,12 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.common.disks import DirectoryDisk
 from orbitmesh.runtime.common.plan_history import PlanHistory
-from orbitmesh.runtime.common.rollouts import MAX_MODEL_COUNT, is_rollout_pending
+from orbitmesh.runtime.common.rollouts import (
+    MAX_MODEL_COUNT,
+    create_rollout_transaction,
+    is_rollout_pending,
+    start_rollout,
+)
 from orbitmesh.runtime.host.model_files import ModelFiles
 from orbitmesh.runtime.host.state_directory import Manifest, StateDirectory
 from orbitmesh.runtime.launcher.store.deployment_change import (
@@ -136,10 +142,64 @@ def test_damaged_rollout_is_rebuilt_from_the_previous_lanes(deployment, changed_
     assert list_models(start_deployment(store, changed_deployment)) == [DEPLOYED, DEPLOYED]
 
 
-def test_first_model_with_another_tokenizer_is_not_combined_with_the_deployed_weights(deployment, tiny_model):
-    identity = dataclasses.replace(tiny_model.identity, tokenizer_digest="f" * 64)
-    changed = create_test_deployment(dataclasses.replace(tiny_model, identity=identity))
-    assert list_models(start_deployment(create_store(deployment), changed)) == [FIRST_MODEL] * 2
+def test_id_equals_that_of_release_7519c25f(deployment):
+    """Another id would discard the committed plans at an upgrade."""
+    identity = dataclasses.replace(deployment.checkpoint.identity, weights_digest="a" * 64)
+    context = dataclasses.replace(deployment.context, model_digest="b" * 64, model_identity=identity)
+    assert dataclasses.replace(deployment, context=context).get_id() == "aaaaaaaaaaaaaaaa-dc86d9648aac966c"
+
+
+def replace_tokenizer(deployment):
+    identity = dataclasses.replace(deployment.checkpoint.identity, tokenizer_digest="f" * 64)
+    checkpoint = dataclasses.replace(deployment.checkpoint, identity=identity)
+    context = dataclasses.replace(deployment.context, model_identity=identity)
+    return dataclasses.replace(deployment, checkpoint=checkpoint, context=context)
+
+
+@pytest.mark.parametrize("is_scenario_changed", [False, True])
+@pytest.mark.parametrize(
+    ("lane_models", "model", "previous_model"),
+    [([FIRST_MODEL] * 2, DEPLOYED, FIRST_MODEL), ([FIRST_MODEL, DEPLOYED], FIRST_MODEL, DEPLOYED)],
+)
+def test_first_model_with_another_tokenizer_is_not_combined_with_the_deployed_weights(
+    deployment, changed_deployment, tmp_path, is_scenario_changed, lane_models, model, previous_model
+):
+    store = create_store(deployment)
+    write_rollout(store, deployment, lane_models, model, previous_model)
+    start_deployment(store, deployment)  # The record had no tokenizer_digest, like that of 7519c25f.
+    entries = read_entries(store)
+    changed = replace_tokenizer(changed_deployment if is_scenario_changed else deployment)
+    with pytest.raises(UsageError, match="give the previous --model"):
+        start_deployment(store, changed)
+    with pytest.raises(UsageError, match="give the previous --model"):
+        restore_deployment(store, changed, tmp_path)
+    assert read_entries(store) == entries
+    plans = start_deployment(store, deployment)
+    assert (list_models(plans), plans.get_latest_epoch()) == (lane_models, 7)
+
+
+def test_advised_restarts_serve_the_first_weights_with_another_tokenizer(deployment, next_model):
+    store, changed = SqliteStore(":memory:"), replace_tokenizer(deployment)
+    plans = start_deployment(store, deployment)
+    store.execute([create_rollout_transaction(plans, start_rollout(deployment, plans, next_model, "/next"))])
+    advice = "with the deployed model, if any, as --model, and then with this --model"
+    with pytest.raises(UsageError, match=advice):
+        deployment.add_model(changed.checkpoint)
+    with pytest.raises(UsageError, match=advice):
+        start_deployment(store, changed)
+    start_deployment(store, create_test_deployment(next_model))
+    plans = start_deployment(store, changed)
+    assert (plans.records, plans.rollout.target_model) == ({}, FIRST_MODEL)
+
+
+def test_tokenizer_can_change_with_the_weights_or_after_a_return_to_the_first_model(deployment, next_model):
+    store = create_store(deployment)
+    write_rollout(store, deployment, [FIRST_MODEL] * 2, FIRST_MODEL, DEPLOYED)
+    start_deployment(store, deployment)
+    assert list_models(start_deployment(store, replace_tokenizer(deployment))) == [FIRST_MODEL] * 2
+    start_deployment(store := create_store(deployment), deployment)
+    changed = replace_tokenizer(create_test_deployment(next_model))
+    assert list_models(start_deployment(store, changed)) == [FIRST_MODEL] * 2
 
 
 def test_other_first_model_discards_the_rollout(deployment, next_model):

@@ -21,15 +21,7 @@ def get_deployment_keys(initial_plan: Plan, context: NodeContext, placement: str
     parts = [context.model_digest, context.scenario.model_dump_json(), placement]
     parts += [lane_plan.digest.hex() for lane_plan in initial_plan]
     digest = hashlib.blake2b("\n".join(parts).encode(), digest_size=8).hexdigest()
-    identity = context.model_identity
-    prefix = get_first_model_prefix(identity.weights_digest)
-    return DeploymentKeys(f"{prefix}{identity.tokenizer_digest[:16]}-{digest}")
-
-
-def has_other_tokenizer(deployment: str, tokenizer_digest: str) -> bool:
-    """Return False also if the id is from a release up to 7519c25f, and has no tokenizer."""
-    parts = deployment.split("-")
-    return len(parts) > 2 and not tokenizer_digest.startswith(parts[1])
+    return DeploymentKeys(get_first_model_prefix(context.model_identity.weights_digest) + digest)
 
 
 def get_first_model_prefix(weights_digest: str) -> str:

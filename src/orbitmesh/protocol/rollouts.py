@@ -30,6 +30,8 @@ class Rollout(msgspec.Struct, frozen=True):
     error: str | None = None
     models: dict[str, ModelEntry] = {}
     """By weights digest, the models of the latest rollouts, oldest first."""
+    tokenizer_digest: str = ""
+    """That of model and previous_model. A start adds it to a rebuilt record, or an earlier release's."""
 
     @property
     def target_model(self) -> str:

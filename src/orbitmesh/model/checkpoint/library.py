@@ -44,10 +44,17 @@ def check_compatibility(served: Checkpoint, new: Checkpoint) -> None:
         if served_settings.get(key) != new_settings.get(key)
     ]
     if differences:
+        has_first_weights = new.identity.weights_digest == served.identity.weights_digest
         raise UsageError(
             f"model {new.directory} has {differences[0]}; a rollout can change only the weights, "
-            "so restart the cluster with this --model instead"
+            f"so {describe_restart(has_first_weights)}"
         )
+
+
+def describe_restart(has_first_weights: bool) -> str:
+    """Return how to serve a model without a rollout. Only a --model with other weights discards one."""
+    first_step = "with the deployed model, if any, as --model, and then " if has_first_weights else ""
+    return f"restart the cluster {first_step}with this --model instead"
 
 
 def _flatten_settings(config: ModelConfig) -> dict[str, object]:

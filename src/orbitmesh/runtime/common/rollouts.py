@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.library import describe_restart
 from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.placement.plan import find_sharing_lanes
 from orbitmesh.protocol.lane_records import add_checksums
@@ -45,17 +46,22 @@ def start_rollout(deployment: Deployment, plans: PlanHistory, checkpoint: Checkp
             )
         return replace(rollout, intent="running", error=None, models=rollout.models | {digest: entry})
     if model != rollout.target_model and len(find_sharing_lanes(lanes, lanes[0])) == len(lanes):
-        first_step = "with the deployed model as --model, and then " if model == FIRST_MODEL else ""
         raise UsageError(
             f"model {source}: a rollout needs two lanes without a common satellite, so that one serves while "
-            f"the other switches; restart the cluster {first_step}with this --model instead"
+            f"the other switches; {describe_restart(model == FIRST_MODEL)}"
         )
     models = {first.identity.weights_digest: _get_entry(deployment, rollout, FIRST_MODEL)} | rollout.models
     for key in (first.identity.get_weights_digest(rollout.target_model), digest):
         models[key] = models.pop(key, ModelEntry("", ""))
     models[digest] = entry
     models = dict(list(models.items())[-MAX_MODEL_COUNT:])
-    return Rollout(plans.keys.deployment, model, rollout.target_model, models=models)
+    return Rollout(
+        plans.keys.deployment,
+        model,
+        rollout.target_model,
+        models=models,
+        tokenizer_digest=first.identity.tokenizer_digest,
+    )
 
 
 def stop_rollout(plans: PlanHistory, error: str | None = None) -> Rollout:

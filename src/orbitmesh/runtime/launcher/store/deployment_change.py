@@ -9,8 +9,10 @@ from pathlib import Path
 
 import msgspec
 
-from orbitmesh.controller.bootstrap import assign_epoch, get_first_model_prefix, has_other_tokenizer
+from orbitmesh.controller.bootstrap import assign_epoch, get_first_model_prefix
+from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.library import describe_restart
 from orbitmesh.placement.plan import Plan, find_sharing_lanes
 from orbitmesh.protocol.drains import DRAINS_KEY, DeploymentDrainRecord, DrainRecord
 from orbitmesh.protocol.lane_records import (
@@ -47,9 +49,9 @@ _UNLISTED_DIGEST = "unlisted"
 async def transfer_operator_records(
     store: StoreClient, deployment: Deployment, state_path: Path | None = None
 ) -> None:
-    """Call before DEPLOYMENT_KEY names deployment. Hosts may race. Raises StoreUnavailableError.
+    """Call before DEPLOYMENT_KEY names deployment. Hosts may race.
 
-    state_path has the satellites' disks, before their preload.
+    state_path has the satellites' disks, before their preload. Raises StoreUnavailableError and UsageError.
     """
     request_keys = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, DRAINS_KEY, COPY_PREFIX, MODEL_PREFIX)
     nodes, deployment_id = deployment.context.nodes, deployment.get_id()
@@ -61,14 +63,17 @@ async def transfer_operator_records(
         if is_lost and (keys := _get_previous_keys(payloads)).deployment != deployment_id:
             records, models = keys.decode_records(payloads).values(), decode_models(payloads, damaged_keys)
             payloads[ROLLOUT_KEY] = msgspec.msgpack.encode(rebuild_rollout(keys.deployment, records, models))
-        if prefixes != (required_prefixes := _list_required_prefixes(payloads, deployment_id)):
+        if prefixes != (required_prefixes := _list_required_prefixes(payloads)):
             prefixes = required_prefixes
         elif DRAINS_KEY not in result.values and (drains := convert_released_drains(payloads, nodes)):
             await store.execute([Transaction(conditions={DRAINS_KEY: None}, writes=drains)])
         elif decode_rollout(payloads.get(ROLLOUT_KEY)).deployment not in ("", deployment_id):
             await store.execute([_create_rollout_transfer(result.values, payloads, deployment, state_path)])
         else:
-            return
+            _check_tokenizer(snapshot := decode_snapshot(payloads), deployment)
+            if not snapshot.rollout.deployment or snapshot.rollout.tokenizer_digest:
+                return
+            await store.execute([_create_tokenizer_update(result.values, snapshot.rollout, deployment)])
 
 
 def convert_released_drains(payloads: Mapping[str, bytes], nodes: NodeDirectory) -> dict[str, bytes]:
@@ -92,7 +97,8 @@ def decode_snapshot(payloads: Mapping[str, bytes]) -> RolloutSnapshot:
 def transfer_snapshot(
     snapshot: RolloutSnapshot, deployment: Deployment, state_path: Path | None = None
 ) -> RolloutSnapshot:
-    """Return the rollout and the lanes' models with which deployment starts."""
+    """Return the rollout and the lanes' models with which deployment starts. Raises UsageError."""
+    _check_tokenizer(snapshot, deployment)
     rollout = snapshot.rollout
     if rollout.deployment in ("", deployment.get_id()):
         return snapshot
@@ -101,10 +107,8 @@ def transfer_snapshot(
         has_first_model(rollout, digest) for digest in {*rollout.models, _UNLISTED_DIGEST} - {weights_digest}
     )
     saved_digests = _read_first_model_digests(state_path, rollout) if is_ambiguous and state_path else set()
-    if (
-        not has_first_model(rollout, weights_digest)
-        or has_other_tokenizer(rollout.deployment, deployment.checkpoint.identity.tokenizer_digest)
-        or (saved_digests and deployment.checkpoint.digest not in saved_digests)
+    if not has_first_model(rollout, weights_digest) or (
+        saved_digests and deployment.checkpoint.digest not in saved_digests
     ):
         logger.warning(
             "--model differs from that of the last rollout; serving %s on all lanes",
@@ -135,6 +139,31 @@ def has_first_model(rollout: Rollout, weights_digest: str) -> bool:
     return weights_digest not in lane_models if is_incomplete else weights_digest in candidates
 
 
+def _check_tokenizer(snapshot: RolloutSnapshot, deployment: Deployment) -> None:
+    """Raise UsageError if deployed weights would serve with another tokenizer than their own."""
+    rollout, identity = snapshot.rollout, deployment.checkpoint.identity
+    if (
+        rollout.tokenizer_digest not in ("", identity.tokenizer_digest)
+        and has_first_model(rollout, identity.weights_digest)
+        and {rollout.target_model, *snapshot.lane_models.values()} != {FIRST_MODEL}
+    ):
+        raise UsageError(
+            f"--model {deployment.checkpoint.directory} has another tokenizer.json, chat template or special "
+            "token than the deployed model; to keep that model, give the previous --model; otherwise "
+            f"{describe_restart(has_first_weights=True)}"
+        )
+
+
+def _create_tokenizer_update(
+    values: Mapping[str, bytes], rollout: Rollout, deployment: Deployment
+) -> Transaction:
+    digest = deployment.checkpoint.identity.tokenizer_digest
+    payload = msgspec.msgpack.encode(msgspec.structs.replace(rollout, tokenizer_digest=digest))
+    return Transaction(
+        conditions={ROLLOUT_KEY: values.get(ROLLOUT_KEY)}, writes=add_checksums({ROLLOUT_KEY: payload})
+    )
+
+
 def _read_first_model_digests(state_path: Path, rollout: Rollout) -> set[str]:
     """Return the Checkpoint.digest of each --model under which a satellite held a model of rollout."""
     deployed_models = {rollout.model, rollout.previous_model} - {FIRST_MODEL}
@@ -150,12 +179,12 @@ def _get_previous_keys(payloads: Mapping[str, bytes]) -> DeploymentKeys:
     return DeploymentKeys(payloads.get(DEPLOYMENT_KEY, b"").decode())
 
 
-def _list_required_prefixes(payloads: Mapping[str, bytes], deployment_id: str) -> tuple[str, ...]:
+def _list_required_prefixes(payloads: Mapping[str, bytes]) -> tuple[str, ...]:
     named_ids = {
         _get_previous_keys(payloads).deployment,
         decode_rollout(payloads.get(ROLLOUT_KEY)).deployment,
     }
-    return tuple(DeploymentKeys(each).prefix for each in sorted(named_ids - {"", deployment_id}))
+    return tuple(DeploymentKeys(each).prefix for each in sorted(named_ids - {""}))
 
 
 def _can_continue_rollout(snapshot: RolloutSnapshot, plan: Plan) -> bool:
