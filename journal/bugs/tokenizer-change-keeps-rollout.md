@@ -14,4 +14,4 @@
 **Limits.** The record of an earlier release, or a rebuilt one, has no digest. The next start adds its own, so that one start cannot see a change.
 The digest covers `tokenizer.json`, the default template and four special tokens. A restart that changes only another tokenizer setting, such as the `tool_use` template, still applies it to the deployed weights. The full settings come from `transformers` and `tokenizers`, so a stored digest of them could refuse a start after an upgrade of either.
 
-**Tests.** The three tests with `tokenizer` in their names in `tests/store/test_deployment_change.py`. On real processes, the restart was refused, the previous `--model` still served the deployed model, and the two advised starts gave the reference's tokens.
+**Tests.** The three tests with `tokenizer` in their names in `tests/store/test_deployment_change.py`. The one for a tool template is expected to fail. On real processes, the restart was refused, the previous `--model` still served the deployed model, and the two advised starts gave the reference's tokens.

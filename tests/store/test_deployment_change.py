@@ -2,12 +2,14 @@
 
 import asyncio
 import dataclasses
+import shutil
 
 import msgspec
 import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.protocol.drains import DRAINS_KEY, decode_drain_record
 from orbitmesh.protocol.lane_records import (
     DEPLOYMENT_KEY,
@@ -200,6 +202,16 @@ def test_tokenizer_can_change_with_the_weights_or_after_a_return_to_the_first_mo
     start_deployment(store := create_store(deployment), deployment)
     changed = replace_tokenizer(create_test_deployment(next_model))
     assert list_models(start_deployment(store, changed)) == [FIRST_MODEL] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="tokenizer_digest omits named templates")
+def test_first_model_with_another_tool_template_is_refused(deployment, tiny_model, tmp_path):
+    directory = shutil.copytree(tiny_model.directory, tmp_path / "model")
+    (directory / "additional_chat_templates").mkdir()
+    (directory / "additional_chat_templates/tool_use.jinja").write_text("{{ tools }}")
+    start_deployment(store := create_store(deployment), deployment)
+    with pytest.raises(UsageError):
+        start_deployment(store, create_test_deployment(load_checkpoint(directory)))
 
 
 def test_other_first_model_discards_the_rollout(deployment, next_model):
