@@ -144,6 +144,20 @@ def test_wait_for_blocks_ends_once_each_satellite_that_can_fetch_has_been_comple
     assert details == {0: [], 1: []}
 
 
+def test_satellite_is_not_awaited_once_its_host_has_failed_to_load_its_model():
+    launcher = MagicMock()
+    launcher._cluster.deployment.context.models.has_model = lambda model: model == ""
+    host = launcher._local_host
+    host.faults.get_node_state.return_value = "running"
+    host.faults.get_link_faults.return_value = LinkFaults()
+    host.get_node_status.return_value.report.details = {}
+    host.model_error = None
+    assert Launcher._is_fetching(launcher, 0, {"next"})
+    host.model_error = "the source is gone"
+    assert Launcher._is_fetching(launcher, 0, {""})
+    assert not Launcher._is_fetching(launcher, 0, {"", "next"})
+
+
 def test_hosts_with_different_model_names_have_different_configurations(monkeypatch):
     for name in ("PlanHistory", "PeerExchange", "StatusBuilder"):
         monkeypatch.setattr(cluster_module, name, MagicMock())

@@ -357,7 +357,13 @@ class Launcher:
         )
 
     def _is_fetching(self, satellite: int, models: set[str]) -> bool:
-        """A satellite without a plan of models lacks no block yet. One that a fault stops cannot fetch."""
+        """A satellite without a plan of models lacks no block yet.
+
+        It cannot fetch if a fault stops it, or if this host has failed to load one of models.
+        """
+        library = self._cluster.deployment.context.models
+        if self._local_host.model_error and not all(map(library.has_model, models)):
+            return False
         faults, details = self._local_host.faults, self._local_host.get_node_status(satellite).report.details
         link_faults = faults.get_link_faults(satellite)
         if (
