@@ -1,8 +1,9 @@
 """Polls of background responses whose station is lost, at a station with workers, on real processes."""
 
 import socket
+import sqlite3
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import httpx
 import pytest
@@ -20,6 +21,13 @@ def poll_response(url, response_id):
     assert response.raise_for_status().json()["status"] == "in_progress"
 
 
+def delete_leases(cluster):
+    """Leave the responses as an earlier release did, so that only polls continue them."""
+    (path,) = cluster.state_directory.glob("store-0/*/store.sqlite")
+    with closing(sqlite3.connect(path, timeout=REQUEST_TIMEOUT_S)) as connection, connection:
+        assert connection.execute("DELETE FROM entries WHERE CAST(key AS TEXT) LIKE 'background/%'").rowcount
+
+
 def test_two_polls_at_different_processes_continue_a_background_response(tmp_path, tiny_model):
     arguments = [text for setting in SETTINGS for text in ("--set", setting)]
     with start_cluster(tmp_path, tiny_model.directory, *arguments) as cluster, ExitStack() as sockets:
@@ -35,6 +43,7 @@ def test_two_polls_at_different_processes_continue_a_background_response(tmp_pat
         control_id, response_id = wait_until(create_response), wait_until(create_response)
         cluster.kill_nodes(["station-00"])
         time.sleep(1)  # The store may still apply the station's last saves.
+        delete_leases(cluster)
         poll_response(url, control_id)
         poll_response(url, response_id)
         time.sleep(BACKGROUND_TAKEOVER_S)

@@ -41,7 +41,7 @@ class FakeEnvironment:
         self.mesh, self.node_id = mesh, node_id
         self.random = Random(mesh.random.random())
         self.skew_s = 0.0
-        self.lateness_s = 0.0
+        self.lateness_s = self.pause_s = self.reply_delay_s = 0.0
         self.fired_timer_count = 0
         self.is_running = True
 
