@@ -1,4 +1,4 @@
-# Cached rows went unused in three cases (fixed)
+# Cached rows went unused in three cases (fixed, except after a removal)
 
 **Found by** independent testers, on real processes at 7519c25f. No token was wrong.
 
@@ -29,6 +29,16 @@ A next turn does not inherit the public digests of the turn before it, which its
 **Not chosen:** keeping the previous turn's count. A key would then never move to a prefix that was added, since each of its new conversations matches an earlier one at least as far.
 
 **Cost.** The first turn after a change copies its rows within each satellite, because page digests still depend on the count. A lookup that misses hashes the whole prompt.
+
+An independent tester then found two more cases on real processes:
+
+| Case | `cached_tokens`, and without the change | State |
+| --- | --- | --- |
+| A next turn while the prefix is pending, of a conversation that ends within a block of its public rows | 0, 131 | Fixed, and checked in the simulator only. A lookup also tries the scoped digests of the block after `public_row_count`, which costs up to 16 hashes while the public rows are not cached |
+| After a removal, a prompt shares only a part of the former prefix with its key's earlier prompt | 130, 176 | **Open.** Only the last public block has a scoped digest |
+
+Announcing a scoped digest for each public block should fix the second, and was not tried. It would double those digests for every stream (94 more at 1,500 tokens, of a limit of a million in all), to save each key one prefill after a removal.
+The tests are `test_conversation_keeps_its_rows_while_its_prefix_is_pending` and `test_prompt_reuses_a_part_of_a_removed_prefix`, which is expected to fail.
 
 ## Dates
 

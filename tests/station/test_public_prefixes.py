@@ -21,7 +21,7 @@ from orbitmesh.runtime.common.public_prefixes import (
     create_removal,
     describe_prefixes,
 )
-from orbitmesh.station.public_prefixes import REFRESH_INTERVAL_S
+from orbitmesh.station.public_prefixes import REFRESH_INTERVAL_S, PublicPrefixes
 from tests.control.test_rollouts import BANDS, wait_for_end
 from tests.station.test_prefix_cache import list_caching_satellites
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
@@ -115,6 +115,38 @@ def test_conversation_keeps_its_rows_across_changes_of_its_prefix(
     last_id = index.find_prefix(request, context, bool).location.stream_id
     public_request = replace(request, scope="d", public_row_count=PUBLIC_ROW_COUNT)
     assert not index.find_prefix(public_request, context, lambda location: location.stream_id == last_id)
+
+
+@pytest.mark.parametrize("layout", ["lanes", "bands"])
+def test_conversation_keeps_its_rows_while_its_prefix_is_pending(
+    tiny_model, prefix, prompt, layout, monkeypatch
+):
+    cluster = start_mesh(tiny_model, None, f"service.layout={layout}")
+    first = open_stream(cluster, prompt[: PUBLIC_ROW_COUNT + 4], 2, scope="a")
+    first.check_reply()
+    context = (*prompt[: PUBLIC_ROW_COUNT + 4], *(token.token_id for token in first.tokens), 300)
+    monkeypatch.setattr(PublicPrefixes, "_start_refresh", lambda *_: None)
+    cluster.store.execute([create_addition(read_values(cluster), prefix, cluster.context)])
+    cluster.run_for(3)
+    index = cluster.get_node(cluster.nodes.stations[0])._generator._prefixes
+    request = StreamRequest(
+        prompt_token_ids=context, max_tokens=1, scope="b", public_row_count=PUBLIC_ROW_COUNT
+    )
+    assert not index.find_prefix(request, context, bool)
+    assert count_cached_tokens(cluster, context, "a") == len(context) - 2
+    assert count_cached_tokens(cluster, context, "b") <= PUBLIC_ROW_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the last public block has a scoped digest"
+)
+def test_prompt_reuses_a_part_of_a_removed_prefix(tiny_model, prefix, prompt):
+    cluster = start_mesh(tiny_model, None)
+    add_simulated_prefix(cluster, prefix)
+    count_cached_tokens(cluster, prompt, "a")
+    cluster.store.execute([create_removal(read_values(cluster), prefix.compute_id())])
+    cluster.run_for(2)
+    assert count_cached_tokens(cluster, (*prompt[:48], *create_token_ids(5, seed=1)), "a") == 48
 
 
 def test_prefix_follows_the_date_that_its_template_inserts(tiny_model, prefix, monkeypatch):

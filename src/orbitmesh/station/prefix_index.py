@@ -248,7 +248,8 @@ class PrefixIndex:
     ) -> list[tuple[int, int]]:
         """Return the row count and the digest of each indexed prefix in the last block that has one.
 
-        Earlier blocks may have none, if the public prefixes have changed.
+        Earlier blocks may have none, if the public prefixes have changed. A stream from before such a change
+        may also end in the block after public_row_count, while no stream has cached the public rows.
         """
         is_indexed = is_indexed or (lambda digest: any(self._iterate_entries(digest)))
         self._expire_entries()
@@ -256,7 +257,8 @@ class PrefixIndex:
         while block_digests and not is_indexed(block_digests[-1]):
             block_digests.pop()
         hasher, block_end = _PrefixHasher(request, token_ids), len(block_digests) * BLOCK_TOKEN_COUNT
-        ends = range(block_end, min(block_end + BLOCK_TOKEN_COUNT, len(token_ids))) if block_end else ()
+        starts = sorted({block_end, max(block_end, request.public_row_count)} - {0})
+        ends = (end for row in starts for end in range(row, min(row + BLOCK_TOKEN_COUNT, len(token_ids))))
         digests = ((end, hasher.compute_digest(end)) for end in ends)
         return [(end, digest) for end, digest in digests if is_indexed(digest)]
 
