@@ -6,7 +6,7 @@
 - It judged a prompt of 32 tokens instead of the one that had arrived.
 - It divided all work by the speed of all pipelines, of any model and region. A prompt waits in one.
 
-**The design.** Each model and connected region has its own backlog. A prompt needs a pipeline in which it waits at most 20 s, and in which no prompt of its key that it overtakes waits over 30 s in all.
+**The design.** Each model and connected region has its own backlog. A prompt needs a pipeline in which it waits at most 20 s, and in which no prompt of its key that it overtakes waits over 30 s in all, and [longer than it has run](bugs/long-prompt-refuses-short-ones.md).
 The choice of the pipeline prices the same overrun. The pooled prediction remains for the offers, the prompt limit and short prompts.
 
 The fluid model of `benchmarks/scheduler_model.py` ran that workload for 340 s, with pipelines 15% slower than the scheduler expects. A prompt's *excess* is its wait beyond its own time on an idle pipeline,

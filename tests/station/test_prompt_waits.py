@@ -10,6 +10,11 @@ from orbitmesh.station.bands.scheduler.backlog import MAX_DELAY_S, PipelineQueue
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from tests.bands.test_prompt_limits import WIDE_SHELL, create_prompts, place_prompts
 from tests.bands.test_seating import SchedulerDriver
+from tests.faults.test_starved_hosts import set_lateness
+from tests.support.mesh_client import create_token_ids, open_stream
+from tests.support.mesh_cluster import BANDS, start_mesh
+
+SINGLE_PIPELINE = ("constellation.plane_count=2", "service.ring_direction=along_planes")
 
 
 def check_burst(driver, model):
@@ -26,15 +31,49 @@ def test_burst_of_long_prompts_is_admitted_as_far_as_the_pipelines_start_it_in_t
 
 
 def test_prompt_that_has_waited_too_long_is_overtaken_only_by_other_keys(tiny_model):
-    driver = SchedulerDriver(tiny_model, "constellation.plane_count=2", "service.ring_direction=along_planes")
-    waiting = create_prompts(range(1), 1900)
-    assert place_prompts(driver, waiting) == [0] and len(driver.scheduler.list_pipelines()) == 1
+    driver = SchedulerDriver(tiny_model, *SINGLE_PIPELINE)
+    waiting = [*create_prompts([0], 1900), *create_prompts([3], 5)]
+    assert place_prompts(driver, waiting) == [0, 3] and len(driver.scheduler.list_pipelines()) == 1
     driver.cluster.run_for(MAX_DELAY_S)
     place_prompts(driver, waiting)
-    assert place_prompts(driver, [*waiting, *create_prompts([1], 5), *create_prompts([2], 5, "other")]) == [
-        0,
-        2,
-    ]
+    prompts = [*waiting, *create_prompts([1], 5), *create_prompts([2], 5, "other")]
+    assert sorted(driver.place_streams(prompts)) == [0, 2, 3]  # The next layout adds a pipeline.
+
+
+@pytest.mark.parametrize(("overtaken_s", "is_admitted"), [(0, True), (40, True), (60, False)])
+def test_slow_prompt_admits_short_ones_for_as_long_as_it_has_run(tiny_model, overtaken_s, is_admitted):
+    """The long prompt is first for 50 s without progress, and then behind another for overtaken_s."""
+    driver, prompts = SchedulerDriver(tiny_model, *SINGLE_PIPELINE), create_prompts([0], 1900)
+    place_prompts(driver, prompts)
+    driver.cluster.run_for(50)
+    place_prompts(driver, prompts)
+    assert place_prompts(driver, [*prompts, *create_prompts([1], 5)]) == [0, 1]
+    driver.cluster.run_for(overtaken_s)
+    place_prompts(driver, prompts)
+    assert (2 in place_prompts(driver, [*prompts, *create_prompts([2], 5)])) == is_admitted
+
+
+def count_short_refusals(checkpoint, lateness_s, prompt_length, duration_s):
+    """Send a prompt of 10 tokens every 4 s, beside one of prompt_length that has no token for duration_s."""
+    cluster = start_mesh(checkpoint, None, *BANDS, *SINGLE_PIPELINE, "board.gflops=2")
+    set_lateness(cluster, lateness_s)
+    long_stream, streams = open_stream(cluster, create_token_ids(prompt_length), 1, return_trace=False), []
+    for seed in range(1, duration_s // 4):
+        cluster.run_for(4)
+        streams.append(open_stream(cluster, create_token_ids(10, seed), 1))
+    cluster.wait_until(lambda: all(stream.stream_id or stream.error for stream in streams), 10)
+    if long_stream.error or long_stream.tokens:
+        pytest.fail("The long prompt has ended before duration_s")
+    return sum(bool(stream.error) for stream in streams)
+
+
+def test_long_prompt_on_late_hosts_leaves_admission_open_for_short_ones(tiny_model):
+    assert count_short_refusals(tiny_model, 0.012, 1900, 60) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An overdue prompt precedes its key's new ones")
+def test_long_prompt_past_its_deadline_leaves_admission_open_for_short_ones(tiny_model):
+    assert count_short_refusals(tiny_model, 0.012, 600, 48) == 0
 
 
 def test_idle_pipelines_of_another_model_admit_no_prompt_and_stay_open(tiny_model):

@@ -12,7 +12,7 @@ from orbitmesh.protocol.tiers import is_prefill_urgent
 from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
 from orbitmesh.station.bands.prefill.boards import MIN_IDLE_SHARE, NO_MEMORY_COST, Boards, Region
 from orbitmesh.station.bands.prefill.pipeline import Pipeline
-from orbitmesh.station.bands.scheduler.backlog import WaitingWork
+from orbitmesh.station.bands.scheduler.backlog import MAX_DELAY_S, WaitingWork
 from orbitmesh.station.bands.scheduler.cached_rows import count_common_rows
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
@@ -41,6 +41,8 @@ class Prompt:
         self._position_s = position_s
         self._arrival_time = now
         self._total_s = position_s * stream.requirements.prefill_count
+        self.head_s = 0.0
+        """Its share of the time for which it has been at the head of a queue."""
         self.update_progress()
 
     def update_progress(self) -> None:
@@ -77,7 +79,10 @@ class Prompt:
     def describe_work(self, now: float) -> WaitingWork:
         item = self.stream.requirements
         busy_s = (self._total_s - self.work_s) * (self.pipeline.slowdown if self.pipeline else 1.0)
-        delay_s, slack_s = now - self._arrival_time - busy_s, self.deadline - now
+        # busy_s is too low on late hosts, and head_s while the reports of overtaking prompts lag.
+        running_s = max(busy_s, self.head_s)
+        delay_s = now - self._arrival_time - running_s - max(running_s - MAX_DELAY_S, 0.0)
+        slack_s = self.deadline - now
         return WaitingWork(item.scope, item.weight, self.work_s, slack_s, item.is_resume, item.tier, delay_s)
 
     def get_copy_time(self) -> float:
@@ -155,3 +160,15 @@ class Prompt:
         if holder >= 0 and holder not in requirements.full_satellites:
             costs[holder] = self._position_s * requirements.prefill_count / boards.idle_shares[holder] ** 2
         return int(np.where(boards.find_equivalents(worker), costs + penalties, np.inf).argmin())
+
+
+def record_head_time(queue: Iterable[Prompt], duration_s: float) -> None:
+    """Divide duration_s by weight among the first prompt of each scope, in the lowest tier of queue."""
+    prompts = sorted((prompt for prompt in queue if prompt.work_s), key=lambda prompt: prompt.sort_key)
+    heads: dict[str, Prompt] = {}
+    for prompt in prompts:
+        if prompt.stream.requirements.tier == prompts[0].stream.requirements.tier:
+            heads.setdefault(prompt.stream.requirements.scope, prompt)
+    total_weight = sum(head.stream.requirements.weight for head in heads.values())
+    for head in heads.values():
+        head.head_s += duration_s * head.stream.requirements.weight / total_weight

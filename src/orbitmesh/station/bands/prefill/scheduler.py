@@ -15,7 +15,7 @@ from orbitmesh.station.bands.prefill.holder_pipeline import plan_holder_pipeline
 from orbitmesh.station.bands.prefill.layout import PipelineLayout
 from orbitmesh.station.bands.prefill.layout_search import sum_hop_delays
 from orbitmesh.station.bands.prefill.pipeline import Pipeline, PipelineDepths
-from orbitmesh.station.bands.prefill.prompt import Prompt
+from orbitmesh.station.bands.prefill.prompt import Prompt, record_head_time
 from orbitmesh.station.bands.prefill.urgent_pipeline import plan_urgent_pipeline
 from orbitmesh.station.bands.scheduler.backlog import (
     MAX_DELAY_S,
@@ -53,7 +53,7 @@ class PrefillScheduler:
         self._boards = Boards(cell)
         self._depths = PipelineDepths(cell, self._boards.has_whole_experts)
         self._layout = PipelineLayout(cell, self._boards, self._depths)
-        self._layout_time = -math.inf
+        self._layout_time = self._schedule_time = -math.inf
         self._prompts: dict[ScheduledStream, Prompt] = {}
         self._queues: dict[Pipeline, list[Prompt]] = {}
         self._postponed: list[StreamRequirements] = []
@@ -94,6 +94,9 @@ class PrefillScheduler:
 
     def schedule(self, streams: list[ScheduledStream], now: float) -> Iterator[None]:
         """streams are all those with a lane. Yields after each search."""
+        for queue in self._queues.values():
+            record_head_time(queue, now - self._schedule_time)
+        self._schedule_time = now
         self._update_prompts(streams, now)
         prompts = list(self._prompts.values())
         is_review = now >= self._layout_time + LAYOUT_INTERVAL_S

@@ -40,7 +40,8 @@ class WaitingWork(NamedTuple):
     is_resume: bool = False
     tier: int = DEFAULT_TIER
     delay_s: float = 0.0
-    """The time for which it has already waited."""
+    """The time for which it has already waited for other prompts, less its running time beyond MAX_DELAY_S.
+    Shorter prompts can therefore keep half of a pipeline, however long it runs."""
 
     @property
     def rank(self) -> tuple[int, bool, float]:
