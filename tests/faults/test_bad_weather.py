@@ -100,7 +100,7 @@ def test_health_and_refusals_depend_on_the_other_stations(tiny_model):
 def test_other_stations_refusal_precedes_the_start_of_the_stream(tiny_model):
     cluster = start_cut_mesh(tiny_model)
     for station in cluster.nodes.stations[1:]:
-        cluster.get_node(station)._generator._window.has_room = lambda _count: False
+        cluster.get_node(station)._generator._window.has_room = lambda *_arguments: False
     stream = open_stream(cluster, create_token_ids(20), 10)
     stream.wait_for_end(4)
     assert (stream.error.code, stream.stream_id) == ("overloaded", None)

@@ -51,7 +51,7 @@ def test_congested_station_continues_a_running_stream(tiny_model):
     stream = open_stream(cluster, create_token_ids(20), 60)
     stream.wait_for_tokens(3)
     for station in cluster.nodes.stations:
-        cluster.get_node(station)._generator._window.has_room = lambda _count: False
+        cluster.get_node(station)._generator._window.has_room = lambda *_arguments: False
     cut_station(cluster, 0)
     stream.check_reply()
 
