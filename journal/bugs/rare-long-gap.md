@@ -5,4 +5,7 @@ The aim is 2 s. No request got an error, and no token was wrong. 6d5362c had a g
 
 **The cause is not established,** because the run's history was not kept. A restart after a timeout costs about that much, and so can a lane that failed links cut off.
 
+**Repeated** [at 7519c25f and a26af467](../cost-of-fixes.md). That seed then had longest gaps of 1.8 and 1.2 s, so it does not decide the gap. Another seed had 2.6 s at a26af467, in the only run of that commit
+whose log has a restart after a timeout while decoding. That supports a restart as the cause. Why the pass was lost is still unknown.
+
 **Test.** None: it needs a full-size run. Repeat this one with `--return-trace`, and read the cluster's log for `restarts after a timeout`.
