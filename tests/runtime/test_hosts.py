@@ -134,7 +134,7 @@ def test_hosts_whose_keys_differ_are_refused(tmp_path, tiny_model_directory, var
                     tmp_path / name,
                     tiny_model_directory,
                     ["--cluster", str(cluster_file), "--host", name],
-                    environment=keys | {variable: f"{CLUSTER_KEY}-of-host-{name}"},
+                    environment=keys | {variable: f"another-secret-of-host-{name}"},
                 )
             )
             for name in "ab"
