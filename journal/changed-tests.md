@@ -420,3 +420,6 @@ By a reviewer who wrote none of the changes. It covers the tests that 7519c25f h
 | `fault_simulation.py`, `host_cpus.py` | Stricter: a slow host is added, and other draws and limits are unchanged. It takes effect only at the next `run_until`, up to 1 s late: two faults of 2 s lasted 1.7 and 1.05 s (run) |
 | Control tokens in replies, POSIX classes, epochs after a restore, a batch's storage limit | Replaced rules, with tests of the new ones. The epoch follows the clock, so it has a range, and a test of four restores requires the order |
 | The rest, and `benchmarks` | As strict or stricter: signatures, mocks, added cases, and removed expected failures. No existing file of `audit` changed |
+
+`test_only_an_abandoned_prefill_yields_to_a_request_that_lacks_capacity` failed on bands once prompts were admitted [by their predicted wait](prompt-waits.md): the abandoned prefill gave up its slot, but a prompt of 250 tokens behind three others was still refused.
+The request on bands now has 4 tokens, so that it lacks only a slot. Its assertions and the case of fixed lanes are unchanged.

@@ -17,3 +17,5 @@
 **Not chosen.** A record for each stream at the scheduler, which outlives generations. A generation that no longer fails while it is queued holds the same state, and needs no new table.
 
 **Failed attempt.** A simulation of `lumara` with a killed host took over 6 s per emulated second with a quarter of the sessions, so it was stopped. Which cause dominated in the audit is not known.
+
+**The audit still has long waits.** [Repeated on a saturated machine](busy-hosts-count-as-starved.md), it had 52 streams with a gap of over 30 s after the host's kill, against 47 at 7519c25f. These fixes are therefore shown only by their tests.

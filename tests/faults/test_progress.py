@@ -117,11 +117,12 @@ def test_runs_whose_close_is_lost_end_before_their_lease(tiny_model, monkeypatch
     cluster.wait_until(lambda: not cluster.find_leaks(), 25)
 
 
-@pytest.mark.parametrize(("layout", "capacity"), [("lanes", 1), ("bands", 4)])
+@pytest.mark.parametrize(("layout", "capacity", "length"), [("lanes", 1, 250), ("bands", 4, 4)])
 @pytest.mark.parametrize(("is_abandoned", "station_index"), [(False, 0), (True, 0), (True, 1)])
 def test_only_an_abandoned_prefill_yields_to_a_request_that_lacks_capacity(
-    tiny_model, layout, capacity, is_abandoned, station_index
+    tiny_model, layout, capacity, length, is_abandoned, station_index
 ):
+    """On bands the request lacks only a slot. A long one would also be refused for its predicted wait."""
     shell = ("constellation.plane_count=2", "constellation.raan_spread_deg=10")
     cluster = start_cluster(tiny_model, layout, SLOW_BOARD, *shell)
     streams = [open_stream(cluster, create_token_ids(250, seed), 2) for seed in range(capacity)]
@@ -132,7 +133,7 @@ def test_only_an_abandoned_prefill_yields_to_a_request_that_lacks_capacity(
     if is_abandoned:
         stream.disconnect()
     cluster.run_for(1)
-    other = open_stream(cluster, create_token_ids(250, capacity), 1, station_index)
+    other = open_stream(cluster, create_token_ids(length, capacity), 1, station_index)
     cluster.wait_until(lambda: other.stream_id or other.error, 4)
     assert (other.error and other.error.code) == (None if is_abandoned else "overloaded")
 
